@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_protocol::batch::BatchHeader;
-use waterline_types::{NodeName, Result};
+use waterline_types::versions::{check_readable_version, decode_payload};
+use waterline_types::{ControlState, NodeName, Result};
 
 const TAG_MEMBERSHIP: u8 = 1;
 
@@ -29,8 +30,23 @@ pub struct Checkpoint {
     pub index: u64,
     pub term: u64,
     pub membership: Membership,
-    /// An encoded `ControlState`. Empty at index 0.
+    /// A format version and a `ControlState` in that format. Empty at index 0.
     pub state: Bytes,
+}
+
+impl Checkpoint {
+    pub fn encode_state(state: &ControlState) -> Bytes {
+        append_encoded(&(state.version, state), Vec::new()).into()
+    }
+
+    pub fn decode_state(&self) -> Result<ControlState> {
+        if self.index == 0 {
+            return Ok(ControlState::default());
+        }
+        let (version, payload) = postcard::take_from_bytes(&self.state)?;
+        check_readable_version("the log's checkpoint", version)?;
+        Ok(decode_payload(version, payload)?)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -95,7 +95,7 @@ async fn measure_manifest(file_count: u64) -> anyhow::Result<()> {
     let (mut commit_time, mut delta_bytes) = (Duration::ZERO, 0);
     for _ in 0..FOLD_COUNT {
         let edit = Edit::Fold(Arc::new(build_fold(writer.get_head(), 10, &old_files)));
-        delta_bytes = encode_object(&edit)?.len();
+        delta_bytes = encode_object(&edit, Default::default())?.len();
         let start_time = Instant::now();
         writer.commit_edit(edit, FileId::default()).await?;
         commit_time += start_time.elapsed() / FOLD_COUNT;
@@ -113,7 +113,7 @@ async fn measure_manifest(file_count: u64) -> anyhow::Result<()> {
     println!(
         "{file_count} files: commit {commit_time:.1?}, delta {delta_bytes} bytes, checkpoint {} bytes, \
          first load {load_time:.1?}, compaction plan {plan_time:.1?}",
-        encode_object(&*checkpoint)?.len()
+        encode_object(&*checkpoint, Default::default())?.len()
     );
     Ok(())
 }

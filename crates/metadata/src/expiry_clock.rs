@@ -92,7 +92,7 @@ pub async fn save_samples(node: Arc<Node>) {
 
 async fn replace_file(path: &Path, samples: &SavedSamples) -> Result<()> {
     let temporary_path = path.with_extension("new");
-    tokio::fs::write(&temporary_path, encode_object(samples)?).await?;
+    tokio::fs::write(&temporary_path, encode_object(samples, waterline_types::ClusterVersion::FIRST)?).await?;
     Ok(tokio::fs::rename(temporary_path, path).await?)
 }
 

@@ -62,6 +62,8 @@ fn build_control_state(old_state: &ControlState, lsn: Lsn, fence: &Manifest, man
         lsn,
         cluster: fence.cluster.clone(),
         commit_lsn: old_state.commit_lsn.min(lsn),
+        commit_unix_us: if old_state.commit_lsn <= lsn { old_state.commit_unix_us } else { 0 },
+        version: old_state.version,
         schema_lsn: old_state.schema_lsn.min(lsn),
         sequences: old_state.sequences.clone(),
         watermark: Watermark { lsn, restart_lsn: lsn, manifest_number },

@@ -302,12 +302,12 @@ async fn error_names_an_unreadable_checkpoint_whose_deltas_were_collected() {
     commit_folds(&mut writer, 2).await;
     fixture.collect_below(&oldest).await;
     let path = CheckpointName::for_manifest(&oldest).to_path();
-    let mut newer_format = encode_object(&oldest).unwrap().to_vec();
+    let mut newer_format = encode_object(&oldest, Default::default()).unwrap().to_vec();
     newer_format[4] = 9;
     let damaged_version = newer_format.clone();
     let checksum = crc32c::crc32c(&[&newer_format[4..8], &newer_format[12..]].concat());
     newer_format[8..12].copy_from_slice(&checksum.to_le_bytes());
-    let other_encoding = encode_object(&"not a manifest").unwrap().to_vec();
+    let other_encoding = encode_object(&"not a manifest", Default::default()).unwrap().to_vec();
     for (bytes, expected_cause) in [
         (damaged_version, "fails its checksum"),
         (newer_format, "has format version 9"),

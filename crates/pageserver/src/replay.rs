@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use tokio::task::block_in_place;
 use waterline_protocol::log::{ReadPosition, RecordBatch};
+use waterline_types::assembler::{CommitAssembler, IntentStorage};
 use waterline_types::control::Layout;
 use waterline_types::record::{CatalogChange, LeaseHolder};
-use waterline_types::{
-    Commit, ControlState, Intent, Lsn, ProcessId, Record, ShardId, ShardSet, TransactionId, WriteBatch, error,
-};
+use waterline_types::{Commit, ControlState, Lsn, ProcessId, Record, Result, ShardId, ShardSet, WriteBatch};
 
 use crate::server::{Locks, Server};
 use crate::store::{ReplayPosition, SplitWriter};
@@ -25,9 +24,21 @@ const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The intents of an undecided transaction.
 struct PendingIntents {
     /// An error if the file could not be written.
-    writer: waterline_types::Result<SplitWriter>,
+    writer: Result<SplitWriter>,
     /// The shards that have been fetched since the first intent.
     shards: ShardSet,
+}
+
+/// A write error matters only if the transaction commits, so it is kept until then.
+impl IntentStorage for PendingIntents {
+    fn append_writes(&mut self, writes: &WriteBatch) -> Result<()> {
+        if let Ok(writer) = &mut self.writer
+            && let Err(error) = block_in_place(|| writer.push_intent(writes, &self.shards))
+        {
+            self.writer = Err(error);
+        }
+        Ok(())
+    }
 }
 
 pub struct Replayer {
@@ -44,7 +55,7 @@ pub struct Replayer {
     replayed_shards: ShardSet,
     /// Replayed shards that are not served yet, each with the position above which it is complete.
     joining_shards: BTreeMap<ShardId, Lsn>,
-    intents: BTreeMap<TransactionId, PendingIntents>,
+    assembler: CommitAssembler<PendingIntents>,
 }
 
 pub fn get_assigned_shards(layout: &Layout, process: &ProcessId) -> ShardSet {
@@ -65,12 +76,12 @@ impl Replayer {
             server,
             process,
             initial_layout_lsn: layout.lsn,
+            assembler: CommitAssembler::from_control(&control),
             control,
             assigned_shards: shards,
             fetched_shards: shards,
             replayed_shards: shards,
             joining_shards: BTreeMap::new(),
-            intents: BTreeMap::new(),
         };
         replayer.publish_oldest_snapshot();
         replayer.update_ownership();
@@ -82,12 +93,8 @@ impl Replayer {
         self.fetched_shards = self.assigned_shards;
         let tiered_count = batch.records.partition_point(|(lsn, _)| *lsn <= self.control.lsn);
         let (tiered_records, mut records) = batch.records.split_at(tiered_count);
-        for (_, record) in tiered_records {
-            if let Record::Intent(intent) = record
-                && self.control.open_intents.contains_key(&intent.transaction)
-            {
-                block_in_place(|| self.write_intent(intent));
-            }
+        for (lsn, record) in tiered_records {
+            self.apply_intents(*lsn, record).await;
         }
         while !records.is_empty() {
             let (step, rest) = records.split_at(self.apply_step(records).await);
@@ -138,13 +145,12 @@ impl Replayer {
         }
         let (lsn, record) = &records[0];
         self.control.apply(*lsn, record);
-        match record {
-            Record::Commit(commit) => self.commit_intents(*lsn, commit).await,
-            Record::Intent(intent) => block_in_place(|| self.write_intent(intent)),
-            Record::Abort { transaction, .. } => drop(self.intents.remove(transaction)),
-            Record::FenceSession(session) => self.intents.retain(|transaction, _| transaction.session != *session),
-            Record::AssignShards(_) if *lsn > self.initial_layout_lsn => self.update_assigned_shards(),
-            _ => {}
+        if let Record::Commit(commit) = record {
+            self.apply_catalog_changes(commit);
+        }
+        self.apply_intents(*lsn, record).await;
+        if matches!(record, Record::AssignShards(_)) && *lsn > self.initial_layout_lsn {
+            self.update_assigned_shards();
         }
         self.publish_oldest_snapshot();
         1
@@ -163,26 +169,18 @@ impl Replayer {
         }
     }
 
-    fn write_intent(&mut self, intent: &Intent) {
-        let pending = self.intents.entry(intent.transaction).or_insert_with(|| PendingIntents {
-            writer: self.server.store.create_split_writer(),
-            shards: self.fetched_shards,
-        });
-        let Ok(writer) = &mut pending.writer else { return };
-        if let Err(error) = writer.push_intent(&intent.writes, &pending.shards) {
-            pending.writer = Err(error);
-        }
-    }
-
-    /// If the intents did not fit on the disk, waits until the column files have them and evicts everything below.
-    async fn commit_intents(&mut self, lsn: Lsn, commit: &Commit) {
-        self.apply_catalog_changes(commit);
+    /// Stores, discards or commits the intents that `record` concerns. If those of a commit did not fit on the disk, waits
+    /// until the column files have them and evicts everything below.
+    async fn apply_intents(&mut self, lsn: Lsn, record: &Record) {
         let store = &self.server.store;
-        let pending = self.intents.remove(&commit.transaction);
-        let writer = pending.map_or_else(|| Err(error!(Internal, "no intent was replayed")), |pending| pending.writer);
-        let Err(error) = writer.and_then(|writer| store.commit_intents(writer, lsn, self.replayed_shards)) else {
-            return;
+        let create_storage = || {
+            Ok(PendingIntents { writer: block_in_place(|| store.create_split_writer()), shards: self.fetched_shards })
         };
+        let result = self.assembler.push_record(lsn, record, create_storage).and_then(|assembled| {
+            let Some(pending) = assembled.and_then(|assembled| assembled.intents) else { return Ok(()) };
+            store.commit_intents(pending.writer?, lsn, self.replayed_shards)
+        });
+        let Err(error) = result else { return };
         tracing::warn!(%lsn, %error, "cannot store a large transaction; replay waits until it is tiered");
         while self.server.cold.get_watermark() < lsn {
             tokio::time::sleep(WATERMARK_POLL_INTERVAL).await;
@@ -198,7 +196,7 @@ impl Replayer {
             self.fetched_shards.remove(shard);
             self.replayed_shards.remove(shard);
             self.joining_shards.remove(&shard);
-            self.intents.values_mut().for_each(|pending| pending.shards.remove(shard));
+            self.assembler.iter_pending_mut().for_each(|pending| pending.shards.remove(shard));
         }
         if !lost_shards.is_empty() {
             self.server.store.remove_shards(&lost_shards);
@@ -208,7 +206,7 @@ impl Replayer {
     /// Starts to replay the fetched shards of which no undecided intent was missed.
     fn start_new_shards(&mut self, lsn: Lsn) {
         let mut shards = self.fetched_shards.subtract(&self.replayed_shards);
-        shards = self.intents.values().fold(shards, |shards, pending| shards.intersect(&pending.shards));
+        shards = self.assembler.iter_pending().fold(shards, |shards, pending| shards.intersect(&pending.shards));
         if shards.is_empty() {
             return;
         }

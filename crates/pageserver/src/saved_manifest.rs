@@ -43,7 +43,7 @@ impl SavedManifest {
         *number = manifest.number;
         let temporary_path = self.path.with_extension("new");
         let write_file = || -> Result<()> {
-            fs::write(&temporary_path, encode_object(manifest)?)?;
+            fs::write(&temporary_path, encode_object(manifest, manifest.control.version)?)?;
             Ok(fs::rename(&temporary_path, &self.path)?)
         };
         if let Err(error) = write_file() {

@@ -2,12 +2,13 @@
 //!
 //! A batch is a header and a body, which is compressed if that is much smaller. The body has, for each record, the number
 //! of LSNs skipped before it and the record. Only filtered batches skip LSNs. Everything is in postcard's format.
+//! The header has the format version of the records, and the timestamp of all commits among them.
 
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use waterline_types::{Lsn, Record, Result, error};
+use waterline_types::versions::{check_readable_version, decode_prefix};
+use waterline_types::{ClusterVersion, Lsn, Record, Result, error};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::transport::MAX_FRAME_BYTES;
@@ -18,10 +19,13 @@ const COMPRESSED_SIZES: std::ops::Range<usize> = 512..16 << 20;
 const MIN_SAVING_DIVISOR: usize = 8;
 /// No LZ4 block expands by more than this factor.
 const MAX_LZ4_RATIO: usize = 255;
-const MAX_HEADER_BYTES: usize = 32;
+const MAX_HEADER_BYTES: usize = 48;
 const MAX_RESERVED_BYTES: usize = 2 << 20;
 
 /// The first byte of a batch. Other kinds of log entry use other values.
+const TAG_VERSIONED: u8 = 5;
+/// Formats 1 to 3 encode records alike. Their batches have no version or timestamp, and start with one of the tags below.
+const LAST_UNVERSIONED_FORMAT: u32 = 3;
 const TAG_PLAIN: u8 = 2;
 const TAG_LZ4: u8 = 3;
 const TAG_ZSTD: u8 = 4;
@@ -43,8 +47,11 @@ pub enum Compression {
     Dense,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchHeader {
+    /// The format of the records, up to any [`Record::RaiseClusterVersion`]. The header is the same in later formats.
+    pub version: u32,
+    commit_unix_us: u64,
     tag: u8,
     /// The batch covers `(after, after + lsn_count]`.
     pub after: Lsn,
@@ -56,7 +63,18 @@ pub struct BatchHeader {
 impl BatchHeader {
     /// Also returns the stored body.
     pub fn decode(batch: &[u8]) -> Result<(Self, &[u8])> {
-        Ok(postcard::take_from_bytes(batch)?)
+        let ((version, commit_unix_us), rest) = match batch {
+            [TAG_VERSIONED, rest @ ..] => postcard::take_from_bytes(rest)?,
+            _ => ((LAST_UNVERSIONED_FORMAT, 0), batch),
+        };
+        let ((tag, after, lsn_count, body_bytes), stored_body) = postcard::take_from_bytes(rest)?;
+        Ok((Self { version, commit_unix_us, tag, after, lsn_count, body_bytes }, stored_body))
+    }
+
+    fn encode(self, output: &mut Vec<u8>) {
+        let Self { version, commit_unix_us, tag, after, lsn_count, body_bytes } = self;
+        let fields = (TAG_VERSIONED, version, commit_unix_us, tag, after, lsn_count, body_bytes);
+        postcard::to_io(&fields, output).expect("encoding into a vector cannot fail");
     }
 
     pub fn get_through_lsn(&self) -> Lsn {
@@ -64,9 +82,10 @@ impl BatchHeader {
     }
 }
 
-/// Calls `visit` with each record of `batch`, in order.
+/// Calls `visit` with each record of `batch`, in order. Fails at a format version or a record that this build lacks.
 pub fn decode_batch(batch: &[u8], mut visit: impl FnMut(Lsn, Record)) -> Result<BatchHeader> {
     let (header, stored_body) = BatchHeader::decode(batch)?;
+    check_readable_version(format_args!("the log above LSN {}", header.after), header.version)?;
     let corrupt = |cause: &dyn std::fmt::Display| error!(Corrupt, "batch above LSN {}: {cause}", header.after);
     let decompressed;
     let mut body = match header.tag {
@@ -82,10 +101,18 @@ pub fn decode_batch(batch: &[u8], mut visit: impl FnMut(Lsn, Record)) -> Result<
         }
         _ => return Err(corrupt(&"invalid header")),
     };
-    let mut lsn = header.after;
+    let (mut lsn, mut version) = (header.after, header.version);
     while !body.is_empty() {
-        let ((skipped_count, record), rest) = postcard::take_from_bytes::<(u32, Record)>(body)?;
+        let ((skipped_count, mut record), rest) = decode_prefix::<(u32, Record)>(version, body).map_err(|cause| {
+            corrupt(&format_args!("the record after LSN {lsn} is not one of format version {version}: {cause}"))
+        })?;
         lsn = Lsn(lsn.0.saturating_add(u64::from(skipped_count) + 1));
+        if let Record::Commit(commit) = &mut record {
+            commit.unix_us = header.commit_unix_us;
+        } else if let Record::RaiseClusterVersion(raised_version) = record {
+            version = version.max(raised_version.0);
+            check_readable_version(format_args!("the log above LSN {lsn}"), version)?;
+        }
         visit(lsn, record);
         body = rest;
     }
@@ -95,14 +122,17 @@ pub fn decode_batch(batch: &[u8], mut visit: impl FnMut(Lsn, Record)) -> Result<
 /// Builds consecutive batches.
 #[derive(Debug)]
 pub struct BatchEncoder {
+    /// The version at the start of the current batch, and after its last record.
+    start_version: ClusterVersion,
+    end_version: ClusterVersion,
     after: Lsn,
     last_lsn: Lsn,
     body: Vec<u8>,
 }
 
 impl BatchEncoder {
-    pub fn new(after: Lsn) -> Self {
-        Self { after, last_lsn: after, body: Vec::new() }
+    pub fn new(after: Lsn, version: ClusterVersion) -> Self {
+        Self { start_version: version, end_version: version, after, last_lsn: after, body: Vec::new() }
     }
 
     /// Appends `record` and returns its encoded size. `lsn` must increase.
@@ -110,15 +140,26 @@ impl BatchEncoder {
         let (previous_size, skipped_count) = (self.body.len(), lsn.0 - self.last_lsn.0 - 1);
         postcard::to_io(&(skipped_count, record), &mut self.body).expect("encoding into a vector cannot fail");
         self.last_lsn = lsn;
+        if let Record::RaiseClusterVersion(version) = record {
+            self.end_version = self.end_version.max(*version);
+        }
         self.body.len() - previous_size
     }
 
     /// Returns the batch, which covers the log through `through_lsn`, and starts the next.
-    pub fn finish_batch(&mut self, through_lsn: Lsn) -> PlainBatch {
+    pub fn finish_batch(&mut self, through_lsn: Lsn, commit_unix_us: u64) -> PlainBatch {
         let next_body = Vec::with_capacity((2 * self.body.len()).min(MAX_RESERVED_BYTES));
         let (after, body) = (self.after, std::mem::replace(&mut self.body, next_body));
         (self.after, self.last_lsn) = (through_lsn, through_lsn);
-        let header = BatchHeader { tag: TAG_PLAIN, after, lsn_count: through_lsn.0 - after.0, body_bytes: body.len() };
+        let version = std::mem::replace(&mut self.start_version, self.end_version).0;
+        let header = BatchHeader {
+            version,
+            commit_unix_us,
+            tag: TAG_PLAIN,
+            after,
+            lsn_count: through_lsn.0 - after.0,
+            body_bytes: body.len(),
+        };
         PlainBatch { header, body }
     }
 }
@@ -151,7 +192,7 @@ impl PlainBatch {
             _ => (TAG_PLAIN, &self.body),
         };
         let mut batch = Vec::with_capacity(MAX_HEADER_BYTES + stored_body.len());
-        postcard::to_io(&BatchHeader { tag, ..self.header }, &mut batch).expect("encoding into a vector cannot fail");
+        BatchHeader { tag, ..self.header }.encode(&mut batch);
         batch.extend_from_slice(stored_body);
         batch.into()
     }

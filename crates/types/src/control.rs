@@ -2,7 +2,7 @@
 //!
 //! It is a deterministic function of the log prefix. The leader calls [`ControlState::validate`] before it appends a
 //! record; every reader calls [`ControlState::apply`]. A reader of a filtered feed misses commits, so its
-//! `commit_lsn` and transaction outcomes are incomplete; the rest is exact.
+//! `commit_lsn`, `commit_unix_us` and transaction outcomes are incomplete; the rest is exact.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,10 +15,10 @@ use crate::record::{
 };
 use crate::schema::IndexCoverage;
 pub use crate::session::{Session, SlotOutcome};
-use crate::versions::deserialize_since;
+use crate::versions::{check_readable_version, deserialize_since};
 use crate::{
-    ClusterIdentity, Column, Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result, SHARD_COUNT, SequenceId,
-    SessionId, ShardSet, TableDescriptor, TableId, TransactionId, error,
+    ClusterIdentity, ClusterVersion, Column, Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result,
+    SHARD_COUNT, SequenceId, SessionId, ShardSet, TableDescriptor, TableId, TransactionId, error,
 };
 
 const MAX_SLOT_COUNT: u32 = 1 << 17;
@@ -70,6 +70,11 @@ pub struct ControlState {
     /// The last [`Record::FinishPurge`]. No page server may keep data that was deleted below it.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub layer_purge_lsn: Lsn,
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub version: ClusterVersion,
+    /// [`Commit::unix_us`] of the commit at `commit_lsn`.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub commit_unix_us: u64,
 }
 
 /// Which process serves what.
@@ -127,6 +132,14 @@ pub enum Verdict {
 impl ControlState {
     pub fn validate(&self, record: &Record) -> Verdict {
         let reject = |error| Verdict::Reply(Err(error));
+        if let Err(error) = self.version.require_version(record.get_required_version(), "the log record") {
+            return match record {
+                Record::Commit(Commit { transaction, .. }) => {
+                    self.validate_transaction(*transaction, || Verdict::Abort(*transaction, error))
+                }
+                _ => reject(error),
+            };
+        }
         if record.is_sequence_change()
             && let Err(error) = self.check_unfenced()
         {
@@ -153,7 +166,23 @@ impl ControlState {
                 watermark.lsn,
                 self.lsn
             )),
-            _ => Verdict::Append,
+            Record::RaiseClusterVersion(version) if *version <= self.version => Verdict::Reply(Ok(self.lsn)),
+            Record::RaiseClusterVersion(version) => check_readable_version("the upgrade", version.0).into(),
+            Record::OpenSession { .. }
+            | Record::FenceSession(_)
+            | Record::AssignShards(_)
+            | Record::Activate { .. }
+            | Record::SetSequence { .. }
+            | Record::Watermark(_)
+            | Record::ReleaseLease(_)
+            | Record::RaiseRetentionFloor { .. }
+            | Record::SetAddresses(_)
+            | Record::DrainShards(_)
+            | Record::AssignClusterId(_)
+            | Record::FenceCluster(_)
+            | Record::RequestPurge(_)
+            | Record::FinishPurge(_)
+            | Record::BeginTimeline(_) => Verdict::Append,
         }
     }
 
@@ -405,6 +434,7 @@ impl ControlState {
                 self.cluster.iter_mut().for_each(|cluster| cluster.timeline_starts.push((lsn, *timeline)));
                 self.fence_message = Some(UNCHECKED_TIMELINE_MESSAGE.to_owned());
             }
+            Record::RaiseClusterVersion(version) => self.version = *version,
             Record::FenceCluster(message) => self.fence_message.clone_from(message),
             Record::RequestPurge(tables) => drop(self.purge_requests.insert(lsn, tables.clone())),
             Record::FinishPurge(request_lsn) => {
@@ -424,7 +454,7 @@ impl ControlState {
     }
 
     fn apply_commit(&mut self, commit: &Commit) {
-        self.commit_lsn = self.lsn;
+        (self.commit_lsn, self.commit_unix_us) = (self.lsn, commit.unix_us);
         self.decide_transaction(commit.transaction, Ok(self.lsn));
         self.write_lsns.extend(commit.tables.iter().map(|&table| (table, self.lsn)));
         for change in &commit.catalog_changes {

@@ -1,19 +1,21 @@
 //! Log records. Each has its own LSN.
 //!
 //! The leader validates a record before it appends it, so readers apply every record as it stands.
-//! Enums are stored by variant index: append only.
+//! Enums are stored by variant index: append only. A reader fails on a variant that it does not know.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::versions::deserialize_since;
 use crate::{
-    ClusterId, Epoch, Error, Footprint, LeaseChange, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId,
-    ShardSet, TableDescriptor, TableId, TransactionId, WriteBatch,
+    ClusterId, ClusterVersion, Epoch, Error, Footprint, LeaseChange, Lsn, NodeName, ProcessId, SequenceId, SessionId,
+    ShardId, ShardSet, TableDescriptor, TableId, TransactionId, WriteBatch,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most records are commits, and a box would add an allocation to each")]
 pub enum Record {
     Commit(Commit),
     Intent(Intent),
@@ -77,9 +79,39 @@ pub enum Record {
     /// The first record after `waterline log accept-data-loss-risk`. It fences the cluster until a metadata service has
     /// taken over the manifest, and so has seen that no lost record was folded.
     BeginTimeline(u64),
+    /// Finalizes an upgrade. The records that follow it, also in its own batch, are encoded in this version.
+    RaiseClusterVersion(ClusterVersion),
 }
 
 impl Record {
+    /// Returns the lowest cluster version in which the leader may append the record.
+    pub fn get_required_version(&self) -> u32 {
+        match self {
+            Self::Commit(commit) => commit.get_required_version(),
+            Self::Intent(_)
+            | Self::Abort { .. }
+            | Self::OpenSession { .. }
+            | Self::FenceSession(_)
+            | Self::AssignShards(_)
+            | Self::Activate { .. }
+            | Self::AllocateSequence { .. }
+            | Self::SetSequence { .. }
+            | Self::Watermark(_)
+            | Self::SetLease { .. }
+            | Self::ReleaseLease(_)
+            | Self::RaiseRetentionFloor { .. }
+            | Self::SetAddresses(_)
+            | Self::DrainShards(_)
+            | Self::AssignClusterId(_)
+            | Self::FenceCluster(_)
+            | Self::ChangeLease(_)
+            | Self::RequestPurge(_)
+            | Self::FinishPurge(_)
+            | Self::BeginTimeline(_) => 3,
+            Self::RaiseClusterVersion(_) => 4,
+        }
+    }
+
     pub fn is_sequence_change(&self) -> bool {
         matches!(self, Self::AllocateSequence { .. } | Self::SetSequence { .. })
     }
@@ -112,9 +144,30 @@ pub struct Commit {
     pub predecessor: Option<TransactionId>,
     /// The leader removes it before it appends the record.
     pub footprint: Option<Box<Footprint>>,
+    /// A filtered feed omits them.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub attachments: Vec<Attachment>,
+    /// The leader's clock at an instant between the submission and the acknowledgement. It can decrease from one commit
+    /// to the next. It is stored once for each batch, and is 0 in a filtered feed and in a log of format 1 to 3.
+    #[serde(skip)]
+    pub unix_us: u64,
+}
+
+/// Data that a commit publishes to the readers of the log. It changes neither rows nor the schema position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attachment {
+    /// The fields of PostgreSQL's `NotificationResponse`, for the listeners in one database.
+    Notification { database_oid: u32, sender_pid: i32, channel: String, payload: String },
 }
 
 impl Commit {
+    fn get_required_version(&self) -> u32 {
+        let get_version = |attachment: &Attachment| match attachment {
+            Attachment::Notification { .. } => 4,
+        };
+        self.attachments.iter().map(get_version).max().unwrap_or(3)
+    }
+
     pub fn has_lock_in(&self, shards: &ShardSet) -> bool {
         self.lock_epochs.iter().any(|&(shard, _)| shards.contains(shard))
     }

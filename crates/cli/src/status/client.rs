@@ -12,6 +12,7 @@ use waterline_protocol::log_client::list_bound_histories;
 use waterline_protocol::node::NodeStatus;
 use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
 use waterline_types::ProcessId;
+use waterline_types::versions::{VersionRange, get_supported_versions};
 
 pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -24,6 +25,8 @@ pub struct NodeReport {
     /// The timelines whose records the process has used. It restarts if one is not that of the log.
     #[serde(default)]
     pub timelines: Vec<u64>,
+    /// `None` for a build of format 1 to 3.
+    pub supported_versions: Option<VersionRange>,
     /// The node's metrics by name, labels included.
     pub metrics: BTreeMap<String, f64>,
 }
@@ -43,6 +46,7 @@ impl NodeReport {
             pid: std::process::id(),
             status,
             timelines,
+            supported_versions: Some(get_supported_versions()),
             metrics: samples.collect(),
         }
     }

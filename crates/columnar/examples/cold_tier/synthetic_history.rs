@@ -94,8 +94,14 @@ pub async fn add_history(source: &Source, options: &Options) -> anyhow::Result<V
     };
     let manifest = parent.apply_delta(&delta)?;
     let store = source.view.get_reader().get_object_store();
-    store.put_opts(&get_delta_path(delta.number), encode_object(&delta)?.into(), PutMode::Create.into()).await?;
-    let checkpoint = encode_object(&manifest)?;
+    store
+        .put_opts(
+            &get_delta_path(delta.number),
+            encode_object(&delta, Default::default())?.into(),
+            PutMode::Create.into(),
+        )
+        .await?;
+    let checkpoint = encode_object(&manifest, Default::default())?;
     store.put(&CheckpointName::for_manifest(&manifest).to_path(), checkpoint.clone().into()).await?;
     Ok(json!({ "file_count": manifest.get_file_count(), "checkpoint_bytes": checkpoint.len() }))
 }

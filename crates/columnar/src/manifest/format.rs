@@ -9,14 +9,13 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use waterline_types::versions::decode_payload;
-use waterline_types::{Lsn, Result, error};
+use waterline_types::versions::{check_readable_version, decode_payload};
+use waterline_types::{ClusterVersion, Lsn, Result, error};
 
 use super::Manifest;
 use crate::convert_store_error;
 
 const MAGIC: [u8; 4] = *b"WLMF";
-const FORMAT_VERSION: u32 = 3;
 const ZSTD_LEVEL: i32 = 3;
 const DELTAS_PREFIX: &str = "manifest/deltas";
 const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
@@ -68,10 +67,10 @@ fn compute_checksum(version: u32, payload: &[u8]) -> u32 {
     crc32c::crc32c_append(seed, payload)
 }
 
-pub fn encode_object(value: &impl Serialize) -> Result<Bytes> {
+pub fn encode_object(value: &impl Serialize, version: ClusterVersion) -> Result<Bytes> {
     let payload = zstd::bulk::compress(&postcard::to_stdvec(value)?, ZSTD_LEVEL)?;
-    let checksum = compute_checksum(FORMAT_VERSION, &payload);
-    Ok([&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &checksum.to_le_bytes(), &payload].concat().into())
+    let checksum = compute_checksum(version.0, &payload);
+    Ok([&MAGIC[..], &version.0.to_le_bytes(), &checksum.to_le_bytes(), &payload].concat().into())
 }
 
 pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
@@ -82,9 +81,7 @@ pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T
     if checksum != compute_checksum(version, payload) {
         return Err(error!(Corrupt, "{path} fails its checksum"));
     }
-    if !(1..=FORMAT_VERSION).contains(&version) {
-        return Err(error!(Unsupported, "{path} has format version {version}; this build reads 1 to {FORMAT_VERSION}"));
-    }
+    check_readable_version(path, version)?;
     decode_payload(version, &zstd::decode_all(payload)?)
         .map_err(|cause| error!(Corrupt, "{path} is malformed: {cause}"))
 }

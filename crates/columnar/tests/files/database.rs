@@ -162,7 +162,10 @@ impl Database {
             min_new_file_id: FileId(0),
             edit,
         };
-        self.objects.put(&get_delta_path(number), encode_object(&delta).unwrap().into()).await.unwrap();
+        self.objects
+            .put(&get_delta_path(number), encode_object(&delta, Default::default()).unwrap().into())
+            .await
+            .unwrap();
         self.manifest = self.store.advance_to_number(number).await.unwrap();
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use waterline_protocol::batch::{BatchEncoder, Compression, decode_batch};
 use waterline_protocol::log::{FeedFilter, Fetch};
-use waterline_types::{Commit, Intent, Lsn, Record, Result, SHARD_COUNT, ShardSet};
+use waterline_types::{ClusterVersion, Commit, Intent, Lsn, Record, Result, SHARD_COUNT, ShardSet};
 
 use super::feed::StoredBatch;
 
@@ -22,7 +22,7 @@ pub(super) fn filter_batches(request: &Fetch, batches: Vec<StoredBatch>) -> Resu
     let (Some(shards), Some(last)) = (get_filtered_shards(request), batches.last()) else {
         return Ok(batches.into_iter().map(|batch| batch.payload).collect());
     };
-    let mut encoder = BatchEncoder::new(request.after);
+    let mut encoder = BatchEncoder::new(request.after, ClusterVersion(last.header.version).max(ClusterVersion::FIRST));
     for batch in &batches {
         let mut add_record = |lsn: Lsn, record: &Record| {
             if let Some(record) = filter_record(record, shards).filter(|_| lsn > request.after) {
@@ -36,7 +36,7 @@ pub(super) fn filter_batches(request: &Fetch, batches: Vec<StoredBatch>) -> Resu
             None => drop(decode_batch(&batch.payload, |lsn, record| add_record(lsn, &record))?),
         }
     }
-    Ok(vec![encoder.finish_batch(last.header.get_through_lsn()).compress(Compression::Dense)])
+    Ok(vec![encoder.finish_batch(last.header.get_through_lsn(), 0).compress(Compression::Dense)])
 }
 
 /// Returns what the reader of `shards` needs of `record`.
@@ -45,12 +45,31 @@ fn filter_record(record: &Record, shards: &ShardSet) -> Option<Record> {
         Record::Commit(commit) => {
             let writes = commit.writes.filter_by_shard(shards);
             let is_needed = !writes.is_empty() || commit.has_lock_in(shards) || !commit.is_plain();
-            is_needed.then(|| Record::Commit(Commit { writes, ..commit.clone() }))
+            is_needed.then(|| Record::Commit(Commit { writes, attachments: Vec::new(), ..commit.clone() }))
         }
         Record::Intent(intent) => {
             Some(Record::Intent(Intent { writes: intent.writes.filter_by_shard(shards), ..*intent }))
         }
-        _ => Some(record.clone()),
+        Record::Abort { .. }
+        | Record::OpenSession { .. }
+        | Record::FenceSession(_)
+        | Record::AssignShards(_)
+        | Record::Activate { .. }
+        | Record::AllocateSequence { .. }
+        | Record::SetSequence { .. }
+        | Record::Watermark(_)
+        | Record::SetLease { .. }
+        | Record::ReleaseLease(_)
+        | Record::RaiseRetentionFloor { .. }
+        | Record::SetAddresses(_)
+        | Record::DrainShards(_)
+        | Record::AssignClusterId(_)
+        | Record::FenceCluster(_)
+        | Record::ChangeLease(_)
+        | Record::RequestPurge(_)
+        | Record::FinishPurge(_)
+        | Record::BeginTimeline(_)
+        | Record::RaiseClusterVersion(_) => Some(record.clone()),
     }
 }
 
@@ -79,12 +98,12 @@ mod tests {
             large_commit.clone(),
             build_commit(&[2]),
         ];
-        let mut encoder = BatchEncoder::new(Lsn::ZERO);
+        let mut encoder = BatchEncoder::new(Lsn::ZERO, ClusterVersion::FIRST);
         let all_records = Arc::new(commits.map(Record::Commit).to_vec());
         for (lsn, record) in (1..).zip(&*all_records) {
             encoder.push_record(Lsn(lsn), record);
         }
-        let payload = encoder.finish_batch(Lsn(5)).compress(Compression::Fast);
+        let payload = encoder.finish_batch(Lsn(5), 0).compress(Compression::Fast);
         let filter = FeedFilter::Shards([ShardId(1)].into_iter().collect());
         let expected: Vec<_> =
             (2..).zip([build_commit(&[1]), locking_commit, large_commit].map(Record::Commit)).collect();

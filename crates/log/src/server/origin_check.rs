@@ -57,8 +57,7 @@ pub(super) async fn check_log_origin(
 /// Returns `None` for a log that has an id or no records.
 fn read_summary(recovered: &RecoveredLog, source: &dyn EntrySource) -> Result<Option<LogSummary>> {
     let checkpoint = &recovered.checkpoint;
-    let checkpoint_state: ControlState =
-        if checkpoint.index == 0 { ControlState::default() } else { postcard::from_bytes(&checkpoint.state)? };
+    let checkpoint_state = checkpoint.decode_state()?;
     let (lsn, mut has_id) = (checkpoint_state.lsn, checkpoint_state.cluster.is_some());
     let logged_watermark = checkpoint_state.watermark.lsn;
     let mut summary =

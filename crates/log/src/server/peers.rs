@@ -80,6 +80,10 @@ impl Peers {
         Self { config, transport, events, links: BTreeMap::new(), probes: BTreeMap::new() }
     }
 
+    pub fn get_version_refusal(&self) -> Option<String> {
+        self.transport.get_version_refusal()
+    }
+
     pub fn set_config(&mut self, config: Arc<ClusterConfig>) {
         self.links.retain(|name, link| {
             config.get_node(name).is_some_and(|node| node.address == link.data_peer.get_address())

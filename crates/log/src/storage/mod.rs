@@ -21,13 +21,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use waterline_types::ControlState;
-use waterline_types::versions::decode_payload;
+use waterline_types::ClusterVersion;
 
 use self::catalog::Segment;
 pub use self::catalog::SegmentCatalog;
 pub use self::segment::get_frame_size;
-use self::segment::{FORMAT_VERSION, FramePosition, HEADER_BYTES, SegmentHeader};
+use self::segment::{FramePosition, HEADER_BYTES, SegmentHeader};
 pub use self::spare::SparePool;
 use self::state_file::StateFile;
 use crate::consensus::{DiskWrite, EntryId, RecoveredLog};
@@ -82,7 +81,7 @@ impl LogWriter {
         let (hard_state_file, hard_state) = StateFile::open(path, "vote")?;
         let (checkpoint_file, checkpoint) = StateFile::open(path, "checkpoint")?;
         let hard_state = hard_state.map(|(_, hard_state)| hard_state).unwrap_or_default();
-        let checkpoint = checkpoint.map(upgrade_checkpoint).transpose()?.unwrap_or_default();
+        let checkpoint = checkpoint.map(upgrade_checkpoint).unwrap_or_default();
         let mut log = RecoveredLog { hard_state, checkpoint, ..Default::default() };
         let recovered = recovery::recover_segments(path, &mut log)?;
         let (sole_copy_file, sole_copy_index) = StateFile::open(path, "sole-copy")?;
@@ -245,13 +244,12 @@ impl LogWriter {
     }
 }
 
-/// The control state is opaque from here on, and reaches other nodes without a version.
-fn upgrade_checkpoint((version, mut checkpoint): (u32, Checkpoint)) -> io::Result<Checkpoint> {
-    if version < FORMAT_VERSION {
-        let state: ControlState = decode_payload(version, &checkpoint.state).map_err(io::Error::other)?;
-        checkpoint.state = append_encoded(&state, Vec::new()).into();
+/// Formats 1 to 3 have the version of the control state only in the file's header.
+fn upgrade_checkpoint((file_version, mut checkpoint): (u32, Checkpoint)) -> Checkpoint {
+    if file_version < ClusterVersion::FIRST.0 {
+        checkpoint.state = [&append_encoded(&file_version, Vec::new()), &checkpoint.state[..]].concat().into();
     }
-    Ok(checkpoint)
+    checkpoint
 }
 
 /// Shortens a segment that ended early, so that restarts, conflicts and large entries do not use up the disk budget.

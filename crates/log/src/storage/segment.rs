@@ -12,8 +12,8 @@ use crate::consensus::EntryId;
 use crate::entry::Entry;
 
 const MAGIC: &[u8; 4] = b"WLSG";
-/// Earlier versions lack some kinds of batches and records, and some fields of the control state.
-pub const FORMAT_VERSION: u32 = 3;
+/// The last version that changed the layout of segments or state files. Batches and the control state have their own.
+pub const FORMAT_VERSION: u32 = 4;
 pub const HEADER_BYTES: u64 = 40;
 const FRAME_HEADER_BYTES: usize = 24;
 const READ_AHEAD_BYTES: usize = 256 << 10;

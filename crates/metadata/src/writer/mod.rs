@@ -14,7 +14,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use waterline_columnar::manifest::format::{CheckpointName, encode_object, get_delta_path, list_deltas, read_object};
 use waterline_columnar::manifest::{Delta, Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, convert_store_error};
-use waterline_types::{ClusterIdentity, Epoch, Error, ErrorKind, Lsn, Result, error};
+use waterline_types::{ClusterIdentity, ClusterVersion, Epoch, Error, ErrorKind, Lsn, Result, error};
 
 pub use attempt::{CommitAttempt, CommitOutcome, StoreRequest, StoreResponse};
 pub use waterline_columnar::clock::get_unix_ms;
@@ -104,7 +104,7 @@ impl ManifestWriter {
             cluster: self.cluster.clone(),
         };
         let next = Arc::new(self.head.apply_delta(&delta)?);
-        match self.put_delta(&delta).await? {
+        match self.put_delta(&delta, next.control.version).await? {
             CommitOutcome::Won => {
                 self.reader.insert_version(next.clone());
                 self.head = next.clone();
@@ -116,8 +116,8 @@ impl ManifestWriter {
         }
     }
 
-    async fn put_delta(&self, delta: &Delta) -> Result<CommitOutcome> {
-        let bytes = encode_object(delta)?;
+    async fn put_delta(&self, delta: &Delta, version: ClusterVersion) -> Result<CommitOutcome> {
+        let bytes = encode_object(delta, version)?;
         metrics::counter!("waterline_manifest_written_bytes_total").increment(bytes.len() as u64);
         let mut attempt = CommitAttempt::new(delta.id);
         loop {
@@ -158,7 +158,7 @@ impl ManifestWriter {
 /// Stores `manifest`, which must be committed. Every copy of one checkpoint is equal, so the put needs no condition.
 pub async fn write_checkpoint(store: &dyn ObjectStore, manifest: Arc<Manifest>) -> Result<()> {
     let name = CheckpointName::for_manifest(&manifest);
-    let encoding = tokio::task::spawn_blocking(move || encode_object(&*manifest));
+    let encoding = tokio::task::spawn_blocking(move || encode_object(&*manifest, manifest.control.version));
     let bytes = encoding.await.map_err(|cause| error!(Internal, "cannot encode a checkpoint: {cause}"))??;
     metrics::gauge!("waterline_manifest_checkpoint_bytes").set(bytes.len() as f64);
     metrics::counter!("waterline_manifest_written_bytes_total").increment(bytes.len() as u64);

@@ -1,45 +1,41 @@
 //! Applies the rows of log records to a store that serves no requests, such as one whose saved layers are catching up.
 
-use std::collections::BTreeMap;
-
-use waterline_types::{Lsn, Record, Result, ShardSet, TransactionId, error};
+use waterline_types::assembler::{AssembledCommit, CommitAssembler, IntentStorage};
+use waterline_types::{Lsn, Record, Result, ShardSet, WriteBatch};
 
 use super::{ReplayPosition, SplitWriter, Store};
 
-pub struct RecordApplier {
-    start_position: ReplayPosition,
+struct IntentWriter {
+    writer: SplitWriter,
     shards: ShardSet,
-    /// Each undecided transaction's writer and its number of intent records.
-    intents: BTreeMap<TransactionId, (SplitWriter, u32)>,
+}
+
+impl IntentStorage for IntentWriter {
+    fn append_writes(&mut self, writes: &WriteBatch) -> Result<()> {
+        self.writer.push_intent(writes, &self.shards)
+    }
+}
+
+pub struct RecordApplier {
+    shards: ShardSet,
+    assembler: CommitAssembler<IntentWriter>,
 }
 
 impl RecordApplier {
     /// It must be given every record above `start_position.restart_lsn`.
     pub fn new(start_position: ReplayPosition, shards: ShardSet) -> Self {
-        Self { start_position, shards, intents: BTreeMap::new() }
+        Self { shards, assembler: CommitAssembler::new(start_position.lsn) }
     }
 
     pub fn apply_record(&mut self, store: &Store, lsn: Lsn, record: &Record) -> Result<()> {
-        let Self { start_position, shards, ref mut intents } = *self;
-        match record {
-            Record::Intent(intent) => {
-                if intent.index == 0 {
-                    intents.insert(intent.transaction, (store.create_split_writer()?, 0));
-                }
-                if let Some((writer, intent_count)) = intents.get_mut(&intent.transaction) {
-                    writer.push_intent(&intent.writes, &shards)?;
-                    *intent_count += 1;
-                }
+        let shards = self.shards;
+        let create_storage = || Ok(IntentWriter { writer: store.create_split_writer()?, shards });
+        match self.assembler.push_record(lsn, record, create_storage)? {
+            Some(AssembledCommit { intents: Some(intents), .. }) => {
+                store.commit_intents(intents.writer, lsn, shards)?
             }
-            Record::Commit(commit) => match intents.remove(&commit.transaction) {
-                _ if lsn <= start_position.lsn => {}
-                _ if commit.intent_count == 0 => store.apply_commits(&[(lsn, &commit.writes)], &shards),
-                Some((writer, count)) if count == commit.intent_count => store.commit_intents(writer, lsn, shards)?,
-                _ => return Err(error!(Internal, "the commit at LSN {lsn} has intents below {start_position:?}")),
-            },
-            Record::Abort { transaction, .. } => drop(intents.remove(transaction)),
-            Record::FenceSession(session) => intents.retain(|transaction, _| transaction.session != *session),
-            _ => {}
+            Some(AssembledCommit { commit, intents: None }) => store.apply_commits(&[(lsn, &commit.writes)], &shards),
+            None => {}
         }
         Ok(())
     }

@@ -40,7 +40,9 @@ impl LogClient {
                 self.directory.transport.bind_to_history(identity.cluster.get_history());
                 return Ok(identity);
             }
-            let ControlState { cluster, watermark, skipped_ranges, .. } = self.call_leader(&GetControlState).await?;
+            let ControlState { cluster, watermark, skipped_ranges, version, .. } =
+                self.call_leader(&GetControlState).await?;
+            version.check_supported()?;
             match cluster {
                 Some(cluster) => {
                     register_history(cluster.get_history());

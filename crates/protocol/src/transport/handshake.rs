@@ -1,24 +1,28 @@
 //! Connection set-up: TLS, the protocol version, authentication and the cluster id.
+//!
+//! The caller sends the versions that its build supports, and the reply is the highest that both builds support. A
+//! connection serves requests only while that is at least the cluster version. Both frames may gain trailing fields.
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::{TlsAcceptor, TlsConnector, rustls};
-use waterline_types::{ClusterId, Error, HistoryId, Result, error};
+use waterline_types::versions::{VersionRange, get_supported_versions};
+use waterline_types::{ClusterId, ClusterVersion, Error, ErrorKind, HistoryId, Result, error};
 
 use super::frame::{FrameReader, encode_frame};
 use super::node_list::NodeList;
 use crate::config::{RequestBatching, Secret, TlsConfig};
 use crate::{ClusterConfig, NodeConfig};
 
-pub const PROTOCOL_VERSION: u32 = 3;
 const MAGIC: [u8; 4] = *b"WTRL";
 const MAX_HANDSHAKE_BYTES: usize = 4096;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,6 +39,14 @@ struct BoundHistory {
     timeline: AtomicU64,
 }
 
+#[derive(Default)]
+struct VersionState {
+    /// 0 until it is set.
+    cluster_version: AtomicU32,
+    /// Why a node refused this build, unless a connection has succeeded since.
+    refusal: Mutex<Option<String>>,
+}
+
 /// The credentials with which a process makes and accepts connections.
 #[derive(Clone)]
 pub struct Transport {
@@ -44,6 +56,7 @@ pub struct Transport {
     connector: Option<Connector>,
     /// Shared by clones.
     history: Arc<BoundHistory>,
+    versions: Arc<VersionState>,
     node_list: Arc<NodeList>,
 }
 
@@ -56,6 +69,7 @@ impl Transport {
             request_batching: config.settings.request_batching,
             connector: None,
             history: Arc::default(),
+            versions: Arc::default(),
             node_list: Arc::new(NodeList::new(config)),
         })
     }
@@ -68,6 +82,7 @@ impl Transport {
             request_batching: RequestBatching::Remote,
             connector: None,
             history: Arc::default(),
+            versions: Arc::default(),
             node_list: Arc::default(),
         }
     }
@@ -81,6 +96,7 @@ impl Transport {
             request_batching: RequestBatching::Remote,
             connector: Some(Arc::new(connect)),
             history: Arc::default(),
+            versions: Arc::default(),
             node_list: Arc::default(),
         }
     }
@@ -97,6 +113,27 @@ impl Transport {
             self.history.timeline.store(history.timeline, Ordering::Release);
             self.history.cluster.store(history.cluster.0, Ordering::Release);
         }
+    }
+
+    /// Refuses the callers whose builds predate `version` from now on, also on open connections.
+    pub fn set_cluster_version(&self, version: ClusterVersion) {
+        // A store would invalidate the cache line that every request reads.
+        if version.0 > self.get_cluster_version() {
+            self.versions.cluster_version.store(version.0, Ordering::Relaxed);
+        }
+    }
+
+    pub(super) fn accepts_version(&self, connection_version: u32) -> bool {
+        connection_version >= self.get_cluster_version()
+    }
+
+    fn get_cluster_version(&self) -> u32 {
+        self.versions.cluster_version.load(Ordering::Relaxed)
+    }
+
+    /// Returns why a node refused this build's versions, unless a connection has succeeded since.
+    pub fn get_version_refusal(&self) -> Option<String> {
+        self.versions.refusal.lock().clone()
     }
 
     /// Returns the nodes in the current version of the configuration file.
@@ -144,13 +181,23 @@ impl Transport {
             }
             None => Box::new(socket),
         };
-        write_frame(&mut stream, &(MAGIC, PROTOCOL_VERSION, service, &self.secret.0, self.get_history())).await?;
+        let hello = (MAGIC, get_supported_versions(), service, &self.secret.0, self.get_history());
+        write_frame(&mut stream, &hello).await?;
         let mut reader = FrameReader::default();
-        postcard::from_bytes::<Result<()>>(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?)??;
+        match postcard::from_bytes::<Result<u32>>(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?)? {
+            Ok(_) => *self.versions.refusal.lock() = None,
+            // Callers treat it like a wrong secret: they try the other nodes, and fail at once if all refuse.
+            Err(error) if error.kind == ErrorKind::Unsupported => {
+                *self.versions.refusal.lock() = Some(format!("{address}: {error}"));
+                return Err(Error::new(ErrorKind::Unauthorized, error.message));
+            }
+            Err(error) => return Err(error),
+        }
         Ok((stream, reader))
     }
 
-    pub(super) async fn accept(&self, socket: TcpStream, service: &str) -> Result<(Box<dyn Stream>, FrameReader)> {
+    /// Also returns the connection's version.
+    pub(super) async fn accept(&self, socket: TcpStream, service: &str) -> Result<(Box<dyn Stream>, FrameReader, u32)> {
         socket.set_nodelay(true)?;
         let mut stream: Box<dyn Stream> = match &self.tls {
             Some((_, acceptor)) => Box::new(acceptor.accept(socket).await?),
@@ -159,14 +206,32 @@ impl Transport {
         let mut reader = FrameReader::default();
         let result = self.check_hello(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?, service);
         write_frame(&mut stream, &result).await?;
-        result.map(|()| (stream, reader))
+        result.map(|version| (stream, reader, version))
     }
 
-    fn check_hello(&self, hello: &[u8], service: &str) -> Result<()> {
-        let ((magic, version), rest) = postcard::take_from_bytes::<([u8; 4], u32)>(hello)?;
-        if (magic, version) != (MAGIC, PROTOCOL_VERSION) {
-            return Err(error!(Unsupported, "peer has protocol version {version}, expected {PROTOCOL_VERSION}"));
+    fn negotiate_version(&self, caller_versions: VersionRange) -> Result<u32> {
+        let own_versions = get_supported_versions();
+        let Some(version) = own_versions.find_highest_common_version(caller_versions) else {
+            let age = if caller_versions.min < own_versions.min { "old" } else { "new" };
+            return Err(error!(
+                Unsupported,
+                "the caller's build is too {age}: it supports protocol {caller_versions}, and the node {own_versions}"
+            ));
+        };
+        if !self.accepts_version(version) {
+            let cluster_version = self.get_cluster_version();
+            return Err(error!(
+                Unsupported,
+                "the caller's build is too old: it supports protocol {caller_versions}, and the cluster has version \
+                 {cluster_version}"
+            ));
         }
+        Ok(version)
+    }
+
+    fn check_hello(&self, hello: &[u8], service: &str) -> Result<u32> {
+        let (caller_versions, rest) = decode_caller_versions(hello)?;
+        let version = self.negotiate_version(caller_versions)?;
         let (requested_service, secret, caller_id) = postcard::from_bytes::<(&str, &str, Option<HistoryId>)>(rest)?;
         if !self.secret.matches(secret) {
             return Err(error!(Unauthorized, "credentials.cluster_secret does not match"));
@@ -181,8 +246,18 @@ impl Transport {
         if requested_service != service {
             return Err(error!(InvalidInput, "listener serves {service}, not {requested_service}"));
         }
-        Ok(())
+        Ok(version)
     }
+}
+
+/// Also returns the rest of `hello`. Formats 1 to 3 send one version instead of a range.
+fn decode_caller_versions(hello: &[u8]) -> Result<(VersionRange, &[u8])> {
+    let fields =
+        hello.strip_prefix(&MAGIC).ok_or_else(|| error!(InvalidInput, "the caller is no Waterline process"))?;
+    let (min, rest) = postcard::take_from_bytes(fields)?;
+    let has_range = min >= ClusterVersion::FIRST.0 && !rest.is_empty();
+    let (max, rest) = if has_range { postcard::take_from_bytes(rest)? } else { (min, rest) };
+    Ok((VersionRange { min, max }, rest))
 }
 
 pub fn is_loopback_address(address: &str) -> bool {

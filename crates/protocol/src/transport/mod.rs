@@ -14,7 +14,7 @@ mod server;
 mod stream_listener;
 
 pub use frame::{MAX_FRAME_BYTES, Urgency};
-pub use handshake::{PROTOCOL_VERSION, Transport, is_loopback_address};
+pub use handshake::{Transport, is_loopback_address};
 pub use peer::{Peer, ReplyStream};
 pub use server::UntypedResponder;
 pub use server::{Listener, ReplyBatch, Responder, serve_stream};

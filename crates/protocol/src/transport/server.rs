@@ -156,10 +156,13 @@ impl Listener {
 
 async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, handler: &impl Fn(S)) -> Result<()> {
     let checked_id = transport.get_history();
-    let (stream, reader) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.accept(socket, S::NAME))
+    let (stream, reader, version) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.accept(socket, S::NAME))
         .await
         .map_err(|_| error!(Unavailable, "handshake timed out"))??;
-    serve_frames(stream, reader, handler, || transport.get_history() == checked_id).await
+    serve_frames(stream, reader, handler, || {
+        transport.get_history() == checked_id && transport.accepts_version(version)
+    })
+    .await
 }
 
 /// Serves one connection of [`Transport::with_connector`], as [`Listener::serve`] does.
@@ -180,7 +183,7 @@ async fn serve_frames<S: Service>(
             output.wait_for_capacity(MAX_QUEUED_REPLY_BYTES).await;
             let frame = reader.read_frame(&mut input, MAX_FRAME_BYTES).await?;
             if !is_handshake_current() {
-                return Err(error!(Unavailable, "the handshake predates the node's cluster id or timeline"));
+                return Err(error!(Unavailable, "the handshake predates the node's cluster id, timeline or version"));
             }
             let ((request_id, name_hash), payload) = postcard::take_from_bytes(&frame)?;
             let responder = UntypedResponder { output: Arc::downgrade(&output), request_id };

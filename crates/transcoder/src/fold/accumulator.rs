@@ -8,10 +8,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use waterline_columnar::manifest::{CatalogEdit, FoldEdit, Manifest, NewFiles, ReplacedSequence};
+use waterline_types::assembler::{AssembledCommit, CommitAssembler};
 use waterline_types::record::{CatalogChange, LeaseHolder};
 use waterline_types::{
-    Commit, ControlState, Intent, Lsn, Record, Result, SequenceId, TableDescriptor, TableId, TransactionId, WriteBatch,
-    error,
+    Commit, ControlState, Lsn, Record, Result, SequenceId, TableDescriptor, TableId, WriteBatch, error,
 };
 
 use super::plan::ENTRY_BYTES;
@@ -53,7 +53,7 @@ impl FoldInput {
 pub struct Accumulator {
     control: ControlState,
     input: FoldInput,
-    open_intents: BTreeMap<TransactionId, StagedIntents>,
+    assembler: CommitAssembler<StagedIntents>,
     staging_directory: PathBuf,
     has_changes: bool,
 }
@@ -64,7 +64,8 @@ impl Accumulator {
         let control = ControlState::clone(&manifest.control);
         let input =
             FoldInput { edit: FoldEdit { base_watermark: control.lsn, ..Default::default() }, ..Default::default() };
-        Self { control, input, open_intents: BTreeMap::new(), staging_directory, has_changes: false }
+        let assembler = CommitAssembler::from_control(&control);
+        Self { control, input, assembler, staging_directory, has_changes: false }
     }
 
     /// Returns the watermark that the next fold would have.
@@ -93,7 +94,7 @@ impl Accumulator {
     }
 
     pub fn get_staged_bytes(&self) -> u64 {
-        self.open_intents.values().map(StagedIntents::get_size_bytes).sum::<u64>() + self.input.get_staged_bytes()
+        self.assembler.iter_pending().map(StagedIntents::get_size_bytes).sum::<u64>() + self.input.get_staged_bytes()
     }
 
     /// Returns whether a fold would free disk space.
@@ -102,42 +103,26 @@ impl Accumulator {
     }
 
     pub fn apply_record(&mut self, lsn: Lsn, record: &Record) -> Result<()> {
-        if lsn <= self.control.lsn {
-            // Below the watermark, only the intents that were undecided at the watermark are still needed.
-            return match record {
-                Record::Intent(intent) if self.control.open_intents.contains_key(&intent.transaction) => {
-                    self.stage_intent(intent)
-                }
-                _ => Ok(()),
-            };
-        }
-        if lsn != self.control.lsn.next() {
+        if lsn > self.control.lsn.next() {
             return Err(error!(Internal, "the log feed skipped from LSN {} to {lsn}", self.control.lsn));
         }
+        let assembled = self.assembler.push_record(lsn, record, || StagedIntents::create(&self.staging_directory))?;
+        // At or below the watermark, only intents are still needed.
+        if lsn <= self.control.lsn {
+            return Ok(());
+        }
         self.has_changes |= needs_fold(&self.control, record);
-        match record {
-            Record::Commit(commit) => self.add_commit(lsn, commit)?,
-            Record::Intent(intent) => self.stage_intent(intent)?,
-            Record::Abort { transaction, .. } => drop(self.open_intents.remove(transaction)),
-            Record::SetSequence { sequence, .. } => self.save_sequence(lsn, *sequence),
-            Record::FenceSession(session) => self.open_intents.retain(|transaction, _| transaction.session != *session),
-            _ => {}
+        if let Some(AssembledCommit { commit, intents }) = assembled {
+            self.add_commit(lsn, commit, intents);
+        }
+        if let Record::SetSequence { sequence, .. } = record {
+            self.save_sequence(lsn, *sequence);
         }
         self.control.apply(lsn, record);
         if let Record::Commit(commit) = record {
             self.add_catalog_edits(lsn, commit);
         }
         Ok(())
-    }
-
-    fn stage_intent(&mut self, intent: &Intent) -> Result<()> {
-        let staged = match self.open_intents.entry(intent.transaction) {
-            std::collections::btree_map::Entry::Occupied(entry) => entry.into_mut(),
-            std::collections::btree_map::Entry::Vacant(entry) => {
-                entry.insert(StagedIntents::create(&self.staging_directory)?)
-            }
-        };
-        staged.append_batch(&intent.writes)
     }
 
     fn save_sequence(&mut self, lsn: Lsn, sequence: SequenceId) {
@@ -180,14 +165,8 @@ impl Accumulator {
         }
     }
 
-    fn add_commit(&mut self, lsn: Lsn, commit: &Commit) -> Result<()> {
+    fn add_commit(&mut self, lsn: Lsn, commit: &Commit, staged: Option<StagedIntents>) {
         self.save_replaced_catalog(lsn, commit);
-        let staged = self.open_intents.remove(&commit.transaction);
-        let staged_count = staged.as_ref().map_or(0, StagedIntents::get_batch_count);
-        if staged_count != commit.intent_count {
-            let expected_count = commit.intent_count;
-            return Err(error!(Internal, "commit {lsn} has {expected_count} intents, but {staged_count} are staged"));
-        }
         self.input.overlap_bytes += staged.as_ref().map_or(0, StagedIntents::get_max_overlap_bytes);
         self.input.staged_commits.extend(staged.map(|intents| (lsn, intents)));
         if !commit.writes.is_empty() {
@@ -195,7 +174,6 @@ impl Accumulator {
             self.input.memory_bytes += COMMIT_OVERHEAD_BYTES + commit.writes.as_bytes().len() + entry_bytes;
             self.input.commits.push((lsn, commit.writes.clone()));
         }
-        Ok(())
     }
 
     /// Returns the records since the last fold, and starts the next one after them.

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use waterline_types::assembler::IntentStorage;
 use waterline_types::{Replaced, Result, TableId, Write, WriteBatch, error};
 
 use super::plan::ENTRY_BYTES;
@@ -35,36 +36,11 @@ pub struct Segment {
 pub struct StagedIntents {
     file: File,
     size_bytes: u64,
-    batch_count: u32,
     segments: Vec<Segment>,
 }
 
-impl StagedIntents {
-    pub fn create(directory: &Path) -> Result<Self> {
-        let file = tempfile::tempfile_in(directory)
-            .map_err(|cause| error!(Io, "cannot create a staging file in {}: {cause}", directory.display()))?;
-        Ok(Self { file, size_bytes: 0, batch_count: 0, segments: Vec::new() })
-    }
-
-    pub fn get_size_bytes(&self) -> u64 {
-        self.size_bytes
-    }
-
-    pub fn get_batch_count(&self) -> u32 {
-        self.batch_count
-    }
-
-    pub fn get_segments(&self) -> &[Segment] {
-        &self.segments
-    }
-
-    /// Returns the most memory that a partition loads from segments that start below its first key.
-    pub fn get_max_overlap_bytes(&self) -> usize {
-        self.segments.iter().map(|segment| segment.memory_bytes).max().unwrap_or(0)
-    }
-
-    pub fn append_batch(&mut self, batch: &WriteBatch) -> Result<()> {
-        self.batch_count += 1;
+impl IntentStorage for StagedIntents {
+    fn append_writes(&mut self, batch: &WriteBatch) -> Result<()> {
         let all_writes: Vec<Write> = batch.iter().collect();
         let mut remaining_writes = &all_writes[..];
         while !remaining_writes.is_empty() {
@@ -86,6 +62,27 @@ impl StagedIntents {
             self.size_bytes += bytes.len() as u64;
         }
         Ok(())
+    }
+}
+
+impl StagedIntents {
+    pub fn create(directory: &Path) -> Result<Self> {
+        let file = tempfile::tempfile_in(directory)
+            .map_err(|cause| error!(Io, "cannot create a staging file in {}: {cause}", directory.display()))?;
+        Ok(Self { file, size_bytes: 0, segments: Vec::new() })
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn get_segments(&self) -> &[Segment] {
+        &self.segments
+    }
+
+    /// Returns the most memory that a partition loads from segments that start below its first key.
+    pub fn get_max_overlap_bytes(&self) -> usize {
+        self.segments.iter().map(|segment| segment.memory_bytes).max().unwrap_or(0)
     }
 
     pub fn read_segment(&self, segment: &Segment) -> Result<WriteBatch> {

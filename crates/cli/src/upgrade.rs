@@ -1,0 +1,68 @@
+//! `waterline upgrade`: the cluster version, and the record that raises it.
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use waterline_protocol::log::{GetControlState, GetLogStatus};
+use waterline_protocol::transport::Transport;
+use waterline_protocol::{ClusterConfig, LogClient};
+use waterline_types::versions::{ClusterVersion, VersionRange, get_supported_versions};
+use waterline_types::{NodeName, Record};
+
+use crate::status::StatusClient;
+use crate::table::format_table;
+use crate::target::Target;
+
+#[derive(Subcommand)]
+pub enum UpgradeCommand {
+    /// Print the cluster version, and the versions that each node supports
+    Status(Target),
+    /// Raise the cluster version to this build's, if every node supports it. This cannot be undone
+    Finalize(Target),
+}
+
+pub async fn run_command(command: UpgradeCommand) -> Result<()> {
+    let (UpgradeCommand::Status(target) | UpgradeCommand::Finalize(target)) = &command;
+    let config = target.load_config()?;
+    let log = LogClient::new(&config, &Transport::new(&config)?);
+    let old_version = log.call_leader(&GetControlState).await?.version;
+    let new_version = ClusterVersion(get_supported_versions().max);
+    let node_versions = fetch_node_versions(&config, &log).await?;
+    match command {
+        UpgradeCommand::Status(_) => {
+            let rows = node_versions.iter().map(|(name, versions)| {
+                [name.to_string(), versions.map_or("unknown".to_owned(), |versions| versions.to_string())]
+            });
+            println!("The cluster has version {old_version}.\n\n{}", format_table(["NODE", "SUPPORTS"], rows));
+        }
+        UpgradeCommand::Finalize(_) if old_version >= new_version => {
+            println!("The cluster already has version {old_version}, the highest that this command's build supports.");
+        }
+        UpgradeCommand::Finalize(_) => {
+            check_node_versions(&node_versions, new_version)
+                .with_context(|| format!("cannot raise the cluster version from {old_version} to {new_version}"))?;
+            log.submit(Record::RaiseClusterVersion(new_version)).await?;
+            println!("Raised the cluster version from {old_version} to {new_version}.");
+        }
+    }
+    Ok(())
+}
+
+/// Lists the configured nodes and the members of the log, with `None` for one that does not answer.
+async fn fetch_node_versions(config: &ClusterConfig, log: &LogClient) -> Result<Vec<(NodeName, Option<VersionRange>)>> {
+    let reports = StatusClient::new(config)?.fetch_reports(&config.nodes).await;
+    let versions = reports.into_iter().map(|report| report?.supported_versions);
+    let mut unconfigured_members = log.call_leader(&GetLogStatus).await?.members;
+    unconfigured_members.retain(|name| config.get_node(name).is_none());
+    let configured_nodes = config.nodes.iter().map(|node| node.name.clone()).zip(versions);
+    Ok(configured_nodes.chain(unconfigured_members.into_iter().map(|name| (name, None))).collect())
+}
+
+fn check_node_versions(node_versions: &[(NodeName, Option<VersionRange>)], version: ClusterVersion) -> Result<()> {
+    let causes = node_versions.iter().filter_map(|(name, versions)| match versions {
+        Some(versions) => (!versions.contains(version.0)).then(|| format!("{name} supports {versions}")),
+        None => Some(format!("{name} does not report its version (start it, or remove it from the cluster)")),
+    });
+    let causes: Vec<_> = causes.collect();
+    ensure!(causes.is_empty(), "{}", causes.join("; "));
+    Ok(())
+}
