@@ -5,4 +5,4 @@
 - **Cause:** Such a lock needs no request, so nothing recorded it.
 - **Fix:** It annotates the write, and an update passes it on.
 - **Cost:** One more entry in the write set for each such row. Not measured.
-- **Test:** `tests/regressions/test_xmax_ignores_lock_of_own_row.py`.
+- **Superseded:** This read now fails with 0A000. See [xmax_forgets_released_lock](bug-xmax_forgets_released_lock.md), whose test covers it.

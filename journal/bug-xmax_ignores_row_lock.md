@@ -5,4 +5,4 @@
 - **Cause:** Rows do not store their locks.
 - **Fix:** Reading `xmax` asks the lock's owner, without waiting. Another transaction has no id that is valid on this node, so it shows as 2.
 - **Cost:** One or two lock requests for each committed row whose `xmax` is read. Such a statement has no parallel workers and, unless it is an upsert, no batches of locks. Counted.
-- **Test:** `tests/regressions/test_xmax_ignores_row_lock.py`, which failed before the fix.
+- **Superseded:** This read now fails with 0A000. See [xmax_forgets_released_lock](bug-xmax_forgets_released_lock.md), whose test covers it.

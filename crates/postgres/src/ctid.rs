@@ -126,15 +126,10 @@ unsafe extern "C-unwind" fn evaluate_function(oid: u32, call: FunctionCallInfo) 
 /// Returns whether `statement` reads the `ctid` column of any table.
 #[inline]
 pub unsafe fn reads_identifiers(statement: *mut pg_sys::PlannedStmt) -> bool {
-    reads_system_column(statement, pg_sys::SelfItemPointerAttributeNumber)
-}
-
-#[inline]
-pub unsafe fn reads_system_column(statement: *mut pg_sys::PlannedStmt, attribute: i32) -> bool {
     ffi::iter_pointers::<pg_sys::RTEPermissionInfo>((*statement).permInfos).any(|permissions| {
         ffi::iter_attribute_numbers((*permissions).selectedCols)
             .take_while(|&number| number < 0)
-            .any(|number| number == attribute)
+            .any(|number| number == pg_sys::SelfItemPointerAttributeNumber)
     })
 }
 

@@ -75,8 +75,12 @@ unsafe fn check_system_columns(
                 // Each process numbers the rows by itself, so the plan must run without its workers.
                 (*statement).parallelModeNeeded = false;
             }
-            // A worker would take the leader's locks for those of another transaction.
-            pg_sys::MaxTransactionIdAttributeNumber => (*statement).parallelModeNeeded = false,
+            // The slot refuses the other reads of a statement that inserts, such as `old.xmax`.
+            pg_sys::MaxTransactionIdAttributeNumber => {
+                if (*permissions).requiredPerms & pg_sys::AclMode::from(pg_sys::ACL_INSERT) == 0 {
+                    crate::slot::raise_unknown_xmax();
+                }
+            }
             pg_sys::TableOidAttributeNumber => {}
             _ => raise_unsupported("reading xmin, cmin or cmax", "For optimistic locking, keep a version column."),
         }

@@ -12,7 +12,7 @@ use waterline_types::ColumnMask;
 use crate::codec::{RowCodec, ValueMemory};
 use crate::error::raise_unsupported;
 use crate::local::BackendLocal;
-use crate::{executor, ffi, table};
+use crate::{executor, ffi};
 
 /// What the executor will do with the rows that a scan stores in a slot. The default assumes nothing.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +42,24 @@ pub struct ScanHints {
     pub locking: Option<crate::scan::RowLocking>,
 }
 
+/// The system column `xmax`. It is not stored, so it is known only for a version that the statement has just written.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Xmax {
+    /// The value of a new slot, which PostgreSQL fills with zeros.
+    Unknown = 0,
+    Zero,
+    /// The version inherits the lock that ON CONFLICT DO UPDATE took on its predecessor.
+    OwnLock,
+}
+
+pub fn raise_unknown_xmax() -> ! {
+    raise_unsupported(
+        "reading xmax, except that of the new row in the RETURNING list of an INSERT,",
+        "To find locked rows, use FOR UPDATE SKIP LOCKED.",
+    )
+}
+
 #[repr(C)]
 pub struct RowSlot {
     base: pg_sys::VirtualTupleTableSlot,
@@ -50,8 +68,7 @@ pub struct RowSlot {
     /// Holds the values that input functions built. Created on first use.
     value_context: pg_sys::MemoryContext,
     pub is_own_write: bool,
-    /// The version replaced one that this transaction had locked, which `xmax` shows in a heap.
-    pub inherits_lock: bool,
+    pub xmax: Xmax,
     pub hints: ScanHints,
 }
 
@@ -91,7 +108,7 @@ pub unsafe fn clear_slot(slot: *mut TupleTableSlot) {
 pub unsafe fn store_row(slot: *mut TupleTableSlot, codec: &RowCodec, row: RowRef<'_>, identifier: ItemPointerData) {
     clear_slot(slot);
     let slot_context = (*slot).tts_mcxt;
-    let RowSlot { buffer, buffer_capacity, value_context, is_own_write, inherits_lock, .. } =
+    let RowSlot { buffer, buffer_capacity, value_context, is_own_write, xmax, .. } =
         as_row_slot(slot).expect("a stored table is read into its own kind of slot");
     let size = codec.get_decoded_size(row.row);
     if size > *buffer_capacity {
@@ -105,7 +122,7 @@ pub unsafe fn store_row(slot: *mut TupleTableSlot, codec: &RowCodec, row: RowRef
     if !value_context.is_null() {
         pg_sys::MemoryContextReset(*value_context);
     }
-    (*is_own_write, *inherits_lock) = (matches!(row.origin, Origin::Own { .. }), false);
+    (*is_own_write, *xmax) = (matches!(row.origin, Origin::Own { .. }), Xmax::Unknown);
     let mut get_context = || {
         if value_context.is_null() {
             *value_context = ffi::create_context(slot_context, c"Waterline slot values");
@@ -158,8 +175,11 @@ unsafe extern "C-unwind" fn get_system_attribute(
     let transaction_id = match attribute {
         pg_sys::MinTransactionIdAttributeNumber if slot.is_own_write => pg_sys::GetCurrentTransactionId(),
         pg_sys::MinTransactionIdAttributeNumber => pg_sys::FrozenTransactionId,
-        pg_sys::MaxTransactionIdAttributeNumber if slot.inherits_lock => pg_sys::GetCurrentTransactionId(),
-        pg_sys::MaxTransactionIdAttributeNumber => table::fetch_xmax(slot.base.base.tts_tid),
+        pg_sys::MaxTransactionIdAttributeNumber => match slot.xmax {
+            Xmax::Unknown => raise_unknown_xmax(),
+            Xmax::Zero => pg_sys::InvalidTransactionId,
+            Xmax::OwnLock => pg_sys::GetCurrentTransactionId(),
+        },
         _ => raise_unsupported("reading cmin or cmax", "Row versions have no command identifiers."),
     };
     transaction_id.into_inner().into()
@@ -174,8 +194,8 @@ unsafe extern "C-unwind" fn is_own_write(slot: *mut TupleTableSlot) -> bool {
 unsafe extern "C-unwind" fn copy_slot(destination: *mut TupleTableSlot, source: *mut TupleTableSlot) {
     pg_sys::TTSOpsVirtual.copyslot.expect("virtual slots can be copied")(destination, source);
     let target = &mut *destination.cast::<RowSlot>();
-    (target.is_own_write, target.inherits_lock) =
-        as_row_slot(source).map_or((false, false), |source| (source.is_own_write, source.inherits_lock));
+    (target.is_own_write, target.xmax) =
+        as_row_slot(source).map_or((false, Xmax::Unknown), |source| (source.is_own_write, source.xmax));
     (*destination).tts_tid = (*source).tts_tid;
 }
 

@@ -15,9 +15,8 @@ use crate::{ctid, ffi, relation, scan, snapshot, speculation};
 const MAX_EXPECTED_ROWS: f64 = 10_000.0;
 
 pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool) {
-    let reads_xmax = ctid::reads_system_column((*query).plannedstmt, pg_sys::MaxTransactionIdAttributeNumber);
     let context = HintContext {
-        needs_handles: reads_xmax || ctid::reads_identifiers((*query).plannedstmt),
+        needs_handles: ctid::reads_identifiers((*query).plannedstmt),
         is_in_cursor: is_cursor,
         is_cursor_position: is_cursor,
         can_reverse: flags as u32 & pg_sys::EXEC_FLAG_BACKWARD != 0,
@@ -32,9 +31,7 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
         link_correlated_subplans((*query).planstate, std::ptr::null_mut());
     }
     let root = (*query).planstate;
-    // `xmax` would show a lock that a scan has taken early. An upsert reads it only under its lock.
-    let is_lock_hidden = |&node: &_| !reads_xmax || is_upsert(node);
-    if is_cursor || !has_subplans && !is_lock_hidden(&root) {
+    if is_cursor {
         return;
     }
     let can_lock_ahead = ((*(*query).plannedstmt).hasModifyingCTE || get_lock_mode(root).is_some() || is_upsert(root))
@@ -43,11 +40,7 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
         set_lock_hints(root, can_lock_ahead);
     } else if can_lock_ahead && !scan::has_unstable_subplan((*query).estate) {
         let subplans = ffi::iter_pointers::<PlanState>((*(*query).estate).es_subplanstates);
-        subplans
-            .filter(|subplan| !subplan.is_null())
-            .chain([root])
-            .filter(is_lock_hidden)
-            .for_each(|root| install_lookahead(root));
+        subplans.filter(|subplan| !subplan.is_null()).chain([root]).for_each(|root| install_lookahead(root));
     }
 }
 

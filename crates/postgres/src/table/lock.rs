@@ -391,9 +391,6 @@ pub unsafe extern "C-unwind" fn lock_row(
         let name = ffi::get_relation_name(table).to_string_lossy();
         Report::new("55P03", format!("could not obtain lock on row in relation \"{name}\"")).raise();
     }
-    if let (Outcome::Current, Origin::Own { .. }) = (&outcome, row.origin) {
-        transaction::with(|transaction| transaction.mark_write_locked(row.origin));
-    }
     let is_foreign_key_check = mode == LockMode::KeyShare && pg_sys::InNoForceRLSOperation();
     if let (Outcome::Current, Origin::Committed(lsn), false) = (&outcome, row.origin, is_foreign_key_check) {
         sequence::record_explicit_locks((mode == LockMode::KeyShare).into(), 0);

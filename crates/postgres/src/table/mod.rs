@@ -14,7 +14,6 @@ mod row_id;
 mod scan;
 mod storage;
 mod wide_values;
-mod xmax;
 
 use std::cell::Cell;
 use std::mem::MaybeUninit;
@@ -35,7 +34,6 @@ pub use self::storage::{
     renew_storage,
 };
 pub use self::wide_values::clear_wide_values;
-pub use self::xmax::fetch_xmax;
 use crate::local::BackendLocal;
 use crate::slot;
 

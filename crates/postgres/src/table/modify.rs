@@ -23,6 +23,7 @@ use crate::handle::{self, Handle};
 use crate::index::{self, IndexKind, IndexLayout};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
+use crate::slot::Xmax;
 use crate::{slot, snapshot, transaction};
 
 const MAX_RETAINED_ROW_BYTES: usize = 64 * 1024;
@@ -110,7 +111,7 @@ unsafe fn identify_written_row(
     (*slot).tts_tid = if needs_handle { handle::create_handle(layout.id, row) } else { handle::get_placeholder(0) };
     (*slot).tts_tableOid = (*table).rd_id;
     if let Some(slot) = slot::as_row_slot(slot) {
-        (slot.is_own_write, slot.inherits_lock) = (true, false);
+        (slot.is_own_write, slot.xmax) = (true, Xmax::Zero);
     }
 }
 
@@ -282,8 +283,7 @@ pub unsafe extern "C-unwind" fn update_row(
         pg_sys::pgstat_count_heap_update(table, true, false);
         return TM_Result::TM_Ok;
     }
-    let inherits_lock = lock::was_locked_explicitly(old_identifier)
-        || transaction::with(|transaction| transaction.has_explicit_lock(layout.id, &old.key, old.origin));
+    let xmax = if lock::was_locked_explicitly(old_identifier) { Xmax::OwnLock } else { Xmax::Unknown };
     let mode = if new_key.is_some() { LockMode::InsertOrDelete } else { lock::convert_mode(*lock_mode) };
     let outcome = lock_for_write(&layout, &old, mode, command, crosscheck);
     if !matches!(outcome, Outcome::Current) {
@@ -306,15 +306,11 @@ pub unsafe extern "C-unwind" fn update_row(
     }
     identify_written_row(table, &layout, (new_key.as_ref().unwrap_or(&old.key), &row), command, slot);
     record_event(table, RowEvent::Update);
-    let write = transaction::with(|transaction| Ok(transaction.get_last_origin(command)));
     if let Some(key) = original_key {
         moves::annotate_last_write(&key, command);
     }
-    if inherits_lock {
-        transaction::with(|transaction| transaction.mark_write_locked(write));
-    }
     if let Some(slot) = slot::as_row_slot(slot) {
-        slot.inherits_lock = inherits_lock;
+        slot.xmax = xmax;
     }
     if !changed_indexes.is_empty() {
         index::skip_insertions((*slot).tts_tid, unchanged_indexes.iter().map(|index| index.oid));
