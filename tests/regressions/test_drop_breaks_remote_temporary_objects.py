@@ -84,7 +84,6 @@ def test_skipped_node_drops_its_dependents(cluster: Cluster):
         owner.run_checked(SCHEMA)
         reader.run_checked(VIEW)
         cluster.pause_node("compute-1")
-        assert owner.run("DROP TABLE orders") == "2BP01"
         owner.run_checked("DROP TABLE orders CASCADE")
         cluster.resume_node("compute-1")
         wait_until(lambda: reader.run("TABLE answers") == "42P01")

@@ -12,6 +12,17 @@ POLICY = "ALTER TABLE orders OWNER TO {role}; CREATE POLICY own_rows ON staging 
 # The definition of the dependent object, and each statement of the transaction with its expected result.
 CASES = {
     "existing_view": (VIEW, [("DROP OWNED BY {role}", "2BP01")]),
+    "caught_error": (
+        VIEW,
+        [
+            ("SAVEPOINT attempt; DROP OWNED BY {role}", "2BP01"),
+            ("ROLLBACK TO attempt", "ROLLBACK"),
+            ("DROP OWNED BY {role} CASCADE", "DROP OWNED"),
+            ("DROP TABLE orders", "DROP TABLE"),
+            ("DROP ROLE {role}", "DROP ROLE"),
+            ("COMMIT", "COMMIT"),
+        ],
+    ),
     "dropped_view": (
         VIEW,
         [("DROP TABLE orders CASCADE", "DROP TABLE"), ("DROP OWNED BY {role}", "DROP OWNED"), ("COMMIT", "COMMIT")],
@@ -22,8 +33,6 @@ CASES = {
     ),
     "dropped_policy": (f"ALTER TABLE staging OWNER TO postgres; {POLICY}", [("DROP OWNED BY {role}", "DROP OWNED")]),
 }
-OPEN_CASES = ["existing_view", "dropped_policy"]
-KNOWN_ISSUE = pytest.mark.xfail(reason="known issue", strict=True)
 
 
 def check_results(cluster: Cluster, compute_index: int, case: str) -> None:
@@ -37,9 +46,7 @@ def check_results(cluster: Cluster, compute_index: int, case: str) -> None:
             assert administrator.run(statement.format(role=role)) == expected, statement
 
 
-@pytest.mark.parametrize(
-    "case", [pytest.param(case, marks=KNOWN_ISSUE if case in OPEN_CASES else ()) for case in CASES]
-)
+@pytest.mark.parametrize("case", CASES)
 def test_objects_on_other_node(shared_cluster: Cluster, case: str):
     check_results(shared_cluster, 1, case)
 

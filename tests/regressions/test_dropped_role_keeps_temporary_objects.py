@@ -3,10 +3,12 @@
 import uuid
 from concurrent.futures import wait
 
+import psycopg
 import pytest
 
 from harness import Cluster
 from harness.sessions import open_sessions
+from harness.skipped_node import pause_second_node, run_unless_terminated
 
 COUNT_DANGLING_REFERENCES = """
     SELECT count(*) FROM pg_class
@@ -64,7 +66,6 @@ def check_concurrent_role_drop(cluster: Cluster, compute_index: int) -> None:
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_role_drop(shared_cluster: Cluster, case: str):
     check_role_drop(shared_cluster, 1, case)
 
@@ -74,10 +75,42 @@ def test_role_drop_control(shared_cluster: Cluster, case: str):
     check_role_drop(shared_cluster, 0, case)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_concurrent_role_drop(shared_cluster: Cluster):
     check_concurrent_role_drop(shared_cluster, 1)
 
 
 def test_concurrent_role_drop_control(shared_cluster: Cluster):
     check_concurrent_role_drop(shared_cluster, 0)
+
+
+@pytest.mark.parametrize(
+    "statement", ["DROP ROLE {clerk}", "DROP OWNED BY {guest}", "REASSIGN OWNED BY {clerk} TO {manager}"]
+)
+def test_paused_node_terminates_session(shared_cluster: Cluster, statement: str):
+    roles = create_roles(shared_cluster)
+    with open_sessions(shared_cluster, 0, 1, 1) as (administrator, table_session, unrelated_session):
+        table_session.run_checked(
+            "SET ROLE {clerk}; CREATE TEMP TABLE staging (); GRANT SELECT ON staging TO {guest}; RESET ROLE".format(
+                **roles
+            )
+        )
+        unrelated_session.run_checked("CREATE TEMP TABLE staging AS SELECT 1")
+        with pause_second_node(shared_cluster):
+            administrator.run_checked(statement.format(**roles))
+        assert run_unless_terminated(table_session, COUNT_DANGLING_REFERENCES) == "57P01"
+        assert unrelated_session.run("TABLE staging") == "1"
+
+
+def test_paused_node_terminates_session_of_other_database(cluster: Cluster):
+    cluster.query("CREATE DATABASE reports")
+    cluster.query("CREATE ROLE guest")
+    with (
+        cluster.connect_postgres(1, "reports") as table_session,
+        cluster.connect_postgres(1, "reports") as other_session,
+    ):
+        table_session.execute("CREATE TEMP TABLE staging (); GRANT SELECT ON staging TO guest")
+        with pause_second_node(cluster):
+            cluster.query("DROP ROLE guest")
+        with pytest.raises(psycopg.errors.AdminShutdown):
+            table_session.execute(COUNT_DANGLING_REFERENCES)
+        assert other_session.execute("SELECT 1").fetchall() == [(1,)]

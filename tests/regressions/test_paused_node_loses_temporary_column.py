@@ -1,27 +1,26 @@
 """DROP without CASCADE must not silently remove data from a temporary table of a node that is paused meanwhile."""
 
+from contextlib import nullcontext
+
 import psutil
 import pytest
 
 from harness import Cluster, wait_until
 from harness.sessions import get_process_id, open_sessions
+from harness.skipped_node import pause_second_node, run_unless_terminated
 
 
 def read_after_drop(cluster: Cluster, is_paused: bool) -> str:
     with open_sessions(cluster, 0, 1) as (dropper, reader):
         dropper.run_checked("CREATE DOMAIN price AS int")
         reader.run_checked("CREATE TEMPORARY TABLE quotes AS SELECT 1 AS id, 10::price")
-        if is_paused:
-            cluster.pause_node("compute-1")
-        dropper.run("DROP DOMAIN price")
-        if is_paused:
-            cluster.resume_node("compute-1")
-        wait_until(lambda: reader.run("SELECT 1") == "1", "the recovery of compute-1")
-        return reader.run("TABLE quotes")
+        with pause_second_node(cluster) if is_paused else nullcontext():
+            dropper.run("DROP DOMAIN price")
+        return run_unless_terminated(reader, "TABLE quotes")
 
 
 def test_paused_node(cluster: Cluster) -> None:
-    assert read_after_drop(cluster, is_paused=True) == "1,10"
+    assert read_after_drop(cluster, is_paused=True) == "57P01"
 
 
 def test_running_node_control(cluster: Cluster) -> None:
@@ -32,21 +31,18 @@ SCHEMA = "CREATE DOMAIN price AS int; CREATE TABLE orders (id int, total int)"
 QUOTES = "CREATE TEMPORARY TABLE quotes AS SELECT 1 AS id, 10::price"
 
 
-def test_only_current_dependencies_restrict(cluster: Cluster) -> None:
+def test_only_current_dependencies_terminate(cluster: Cluster) -> None:
     with open_sessions(cluster, 0, 1) as (dropper, reader):
         dropper.run_checked(f"{SCHEMA}; CREATE DOMAIN weight AS int")
         reader.run_checked(f"{QUOTES}; CREATE TEMPORARY VIEW order_ids AS SELECT id FROM orders")
         reader.run_checked("CREATE TEMPORARY TABLE parcels (grams weight)")
         reader.run_checked("DROP TABLE parcels")
-        cluster.pause_node("compute-1")
-        assert dropper.run("DROP TABLE orders") == "2BP01"
-        assert dropper.run("ALTER TABLE orders DROP id") == "2BP01"
-        dropper.run_checked(
-            """BEGIN; SAVEPOINT attempt; DROP TABLE orders; ROLLBACK TO attempt;
-               ALTER TABLE orders DROP total; DROP DOMAIN weight; DROP DOMAIN price CASCADE; COMMIT"""
-        )
-        cluster.resume_node("compute-1")
-        wait_until(lambda: reader.run("TABLE quotes") == "1", "the cascade on compute-1")
+        with pause_second_node(cluster):
+            dropper.run_checked(
+                """BEGIN; SAVEPOINT attempt; DROP TABLE orders; ROLLBACK TO attempt;
+                   ALTER TABLE orders DROP total; DROP DOMAIN weight; DROP DOMAIN price CASCADE; COMMIT"""
+            )
+        assert reader.run("TABLE quotes") == "1"
         assert reader.run("TABLE order_ids") == "SELECT 0"
 
 

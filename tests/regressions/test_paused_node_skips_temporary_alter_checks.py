@@ -1,12 +1,13 @@
-"""ALTER must check or update the temporary objects of a node that is paused meanwhile, or fail."""
+"""A node that was paused during ALTER must terminate the sessions whose temporary objects forbid it, and no others."""
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster
 from harness.sessions import open_sessions
+from harness.skipped_node import pause_second_node, run_unless_terminated
 
 SCHEMA = "CREATE DOMAIN price AS int; CREATE TABLE orders (id int, total int)"
-# Each case has the temporary object, the ALTER statement, and a query that returns true whether or not that commits.
+# Each case has the temporary object, the ALTER statement, and a query that returns true while the object is intact.
 CASES = {
     "domain_check": (
         "CREATE TEMPORARY TABLE quotes AS SELECT (-1)::price AS amount",
@@ -26,27 +27,25 @@ CASES = {
 }
 
 
-def read_after_alter(cluster: Cluster, case_name: str, is_paused: bool) -> str:
-    create_sql, alter_sql, check_sql = CASES[case_name]
-    with open_sessions(cluster, 0, 1) as (migrator, reader):
-        migrator.run_checked(SCHEMA)
-        reader.run_checked(create_sql)
-        if is_paused:
-            cluster.pause_node("compute-1")
-        migrator.run(alter_sql)
-        migrator.run_checked("CREATE TABLE migration_marker ()")
-        if is_paused:
-            cluster.resume_node("compute-1")
-        wait_until(lambda: reader.run("TABLE migration_marker") == "SELECT 0", "the catalog replay on compute-1")
-        return reader.run(check_sql)
-
-
 @pytest.mark.parametrize("case_name", CASES)
 def test_running_node_control(shared_cluster: Cluster, case_name: str) -> None:
-    assert read_after_alter(shared_cluster, case_name, is_paused=False) == "t"
+    create_sql, alter_sql, check_sql = CASES[case_name]
+    with open_sessions(shared_cluster, 0, 1) as (migrator, reader):
+        migrator.run_checked(SCHEMA)
+        reader.run_checked(create_sql)
+        assert migrator.run(alter_sql) == "0A000"
+        assert reader.run(check_sql) == "t"
 
 
 @pytest.mark.parametrize("case_name", CASES)
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_paused_node(shared_cluster: Cluster, case_name: str) -> None:
-    assert read_after_alter(shared_cluster, case_name, is_paused=True) == "t"
+    create_sql, alter_sql, check_sql = CASES[case_name]
+    with open_sessions(shared_cluster, 0, 1, 1, 1) as (migrator, unrelated_session, *readers):
+        migrator.run_checked(SCHEMA)
+        unrelated_session.run_checked("CREATE TEMPORARY VIEW order_count AS SELECT count(id) FROM orders")
+        for reader in readers:
+            reader.run_checked(create_sql)
+        with pause_second_node(shared_cluster):
+            migrator.run_checked(alter_sql)
+        assert [run_unless_terminated(reader, check_sql) for reader in readers] == ["57P01"] * 2
+        assert unrelated_session.run("TABLE order_count") == "0"

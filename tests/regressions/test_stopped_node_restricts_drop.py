@@ -1,8 +1,5 @@
 """The temporary objects of a killed node must not restrict a DROP."""
 
-import psycopg
-import pytest
-
 from harness import Cluster
 
 
@@ -16,7 +13,6 @@ def drop_domain_after_kill(cluster: Cluster, column_type: str) -> None:
     assert cluster.query("SELECT to_regtype('price')") == [(None,)]
 
 
-@pytest.mark.xfail(reason="known issue", raises=psycopg.errors.DependentObjectsStillExist, strict=True)
 def test_killed_node(cluster: Cluster) -> None:
     drop_domain_after_kill(cluster, "price")
 

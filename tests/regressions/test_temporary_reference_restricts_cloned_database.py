@@ -1,8 +1,9 @@
 """A temporary table must not restrict a DROP in another database, whose objects have the same OIDs after a clone."""
 
-import pytest
+from contextlib import nullcontext
 
 from harness import Cluster
+from harness.skipped_node import pause_second_node
 
 
 def drop_domain_in_clone(cluster: Cluster, is_paused: bool) -> None:
@@ -12,16 +13,11 @@ def drop_domain_in_clone(cluster: Cluster, is_paused: bool) -> None:
     cluster.query("CREATE DATABASE clone TEMPLATE source")
     with cluster.connect_postgres(1, "source") as reader, cluster.connect_postgres(0, "clone") as dropper:
         reader.execute("CREATE TEMPORARY TABLE quotes (amount price)")
-        if is_paused:
-            cluster.pause_node("compute-1")
-        try:
+        with pause_second_node(cluster) if is_paused else nullcontext():
             assert dropper.execute("DROP DOMAIN price").statusmessage == "DROP DOMAIN"
-        finally:
-            if is_paused:
-                cluster.resume_node("compute-1")
+        assert reader.execute("SELECT count(amount) FROM quotes").fetchall() == [(0,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_paused_node(cluster: Cluster) -> None:
     drop_domain_in_clone(cluster, is_paused=True)
 

@@ -40,7 +40,4 @@ unsafe extern "C-unwind" fn observe_release(
         (false, true) => {}
     }
     advisory::release_unheld_locks();
-    if is_top_level {
-        publish::temporary_references::remove_unused_references(is_commit);
-    }
 }

@@ -17,7 +17,6 @@ use super::{build_checks, descriptor_upgrade, progress};
 use crate::ddl::catalog::object_ids;
 use crate::ddl::catalog::store::{self, HistoryEntry, try_run_separately};
 use crate::ddl::peers::{liveness, nodes};
-use crate::ddl::publish::temporary_references;
 use crate::ddl::shared::{get_state, request_rebuild};
 use crate::ddl::statements::databases::TEMPLATE0_OID;
 use crate::ddl::{apply, locks};
@@ -180,7 +179,6 @@ impl Launcher {
         try_run_separately(|storage| fence_earlier_sessions(storage))?;
         object_ids::renew_lease()?;
         nodes::remove_earlier_processes()?;
-        temporary_references::remove_earlier_rows()?;
         nodes::register_node()?;
         let (lsn, head, databases) = try_run_separately(|storage| {
             let lsn = block_on(storage.fetch_read_position())?.lsn;

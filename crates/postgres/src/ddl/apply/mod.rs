@@ -11,6 +11,8 @@ pub mod sql_types;
 pub mod temporary_children;
 pub mod temporary_dependents;
 pub mod temporary_owners;
+pub mod temporary_sessions;
+pub mod updates_in_place;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -58,6 +60,7 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
     }
     if get_state().has_catalog.load(Ordering::SeqCst) {
         with_temporary_context(|| {
+            temporary_dependents::check_missed_statements(&entry.statements);
             temporary_dependents::drop_dependents(&entry.changes);
             let renames = temporary_children::list_column_renames(&entry.changes);
             if !renames.is_empty() {
@@ -69,8 +72,8 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
     for changes in entry.changes.chunk_by(|left, right| left.catalog == right.catalog) {
         with_temporary_context(|| apply_to_catalog(changes, &mut new_sequences));
     }
+    entry.updates_in_place.iter().for_each(|update| update.apply_to_catalog());
     pg_sys::CommandCounterIncrement();
-    temporary_owners::apply_pending_changes();
     if entry.changes.iter().any(|change| is_login_trigger(change)) {
         set_login_trigger_flag();
     }
@@ -85,6 +88,7 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
             pg_sys::CacheInvalidateRelcacheByRelid(relation.into());
         }
     }
+    temporary_sessions::terminate_conflicting_backends();
 }
 
 /// Deletes all old rows before it inserts the new ones, so that swapped names violate no unique index.
@@ -94,6 +98,13 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
     for change in changes {
         pgrx::check_for_interrupts!();
         let tuple = change.to_tuple();
+        if catalog.oid == catalog::CLASS {
+            // GRANT takes no lock on its relation. This one makes it wait, and then read the new row. It also keeps
+            // CREATE INDEX from setting a flag in place after the row is read below.
+            for row in catalog.find_rows(tuple) {
+                pg_sys::LockTuple(catalog.relation.0, &raw mut (*row).t_self, pg_sys::InplaceUpdateTupleLock as i32);
+            }
+        }
         let local_tuples = catalog.find_rows(tuple);
         match (catalog.oid, local_tuples.first().filter(|_| !change.is_deleted)) {
             (catalog::CLASS, Some(&old_tuple)) if catalog.get_object_oid(tuple) < FIRST_USER_OID => {
@@ -111,9 +122,6 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
         new_tuples.extend((!change.is_deleted).then_some(tuple));
     }
     if catalog.oid == catalog::CLASS {
-        // GRANT takes no lock on its relation. This one makes it wait, and then read the new row.
-        let lock_mode = pg_sys::InplaceUpdateTupleLock as i32;
-        old_tuples.iter().for_each(|&tuple| pg_sys::LockTuple(catalog.relation.0, &raw mut (*tuple).t_self, lock_mode));
         new_sequences.extend(update_files(&old_tuples, &new_tuples));
     }
     old_tuples.into_iter().for_each(|tuple| pg_sys::CatalogTupleDelete(catalog.relation.0, &raw mut (*tuple).t_self));

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pgrx::pg_sys::{self, FormData_pg_attribute, Oid};
 
+use super::temporary_sessions::reject_temporary_table;
 use crate::ddl::catalog::{self, Catalog, OpenRelation, RowChange, get_form, to_string};
 use crate::ddl::statements::partitions::iter_inheritors;
-use crate::error::Report;
 use crate::ffi::get_attributes;
 
 pub unsafe fn is_temporary(relation: Oid) -> bool {
@@ -32,18 +32,6 @@ pub unsafe fn lock_children(relation: Oid) -> Vec<Oid> {
         .filter(|&oid| is_temporary(oid) && pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_RELATION)
         .filter(|&oid| OpenRelation::try_open(oid, pg_sys::AccessExclusiveLock).is_some())
         .collect()
-}
-
-/// Fails the change that is being applied, or terminates the owner of `table` if that is already committed.
-pub unsafe fn reject_temporary_table(table: Oid, reason: &str) {
-    let owner = pg_sys::GetTempNamespaceProcNumber(pg_sys::get_rel_namespace(table));
-    let Some(&pg_sys::PGPROC { pid: pid @ 1.., .. }) = pg_sys::ProcNumberGetProc(owner).as_ref() else { return };
-    let message = format!("the temporary table \"{}\" {reason}", to_string(pg_sys::get_rel_name(table)));
-    if pg_sys::MyBackendType != pg_sys::BackendType::B_BG_WORKER {
-        Report::new("55006", message).raise();
-    }
-    pgrx::log!("terminating process {pid}, because {message}");
-    libc::kill(pid, libc::SIGTERM);
 }
 
 /// Must run before `changes` are applied. Returns the changes that give the children's columns their new names.

@@ -1,19 +1,21 @@
 //! Makes the DDL of another node respect the temporary objects here, which its own catalog lacks.
 //!
 //! The statement only locks and checks them, because it may be rolled back to a savepoint. Applying its entry drops them.
+//!
+//! Invariant: a node has checked every statement of an entry before it applies the entry (`check_missed_statements`).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use pgrx::pg_sys::{self, DependencyType, FormData_pg_attribute, ObjectAddress};
 use serde::{Deserialize, Serialize};
 
 use super::temporary_owners::OwnerChange;
+use super::temporary_sessions::reject_temporary_object;
 use super::{temporary_children, temporary_owners};
 use crate::ddl::catalog::{self, Catalog, DependencyForm, RowChange, get_form, to_string};
 use crate::ddl::locks::HeldLock;
 use crate::ddl::statements::type_changes::{has_same_type, list_temporary_users};
-use crate::error::Report;
 use crate::local::BackendLocal;
 
 /// The temporary objects that the served transaction has dropped by CASCADE or DROP OWNED, and that exist until its entry is
@@ -24,6 +26,9 @@ static CASCADED_OBJECTS: BackendLocal<RefCell<BTreeMap<CatalogObject, usize>>> =
 /// The locks on temporary objects, which the sender cannot name. Each has the index of the first request that took it.
 static DELETION_LOCKS: BackendLocal<RefCell<BTreeMap<HeldLock, usize>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
+
+/// The number of consecutive requests, from the served transaction's first, that this session has checked.
+static CHECKED_REQUEST_COUNT: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
 
 /// An `ObjectAddress`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,9 +49,14 @@ pub enum ObjectChange {
     /// A change of a composite type without CASCADE.
     AlterTypeRestrict,
     ValidateDomain,
-    /// DROP OWNED or REASSIGN OWNED, of a role.
-    ChangeOwned(OwnerChange),
     DropRole,
+}
+
+/// The changes of one statement that may affect temporary objects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatementChanges {
+    pub owner_change: Option<OwnerChange>,
+    pub objects: Vec<(CatalogObject, ObjectChange)>,
 }
 
 impl CatalogObject {
@@ -62,11 +72,11 @@ impl CatalogObject {
         ObjectAddress { classId: self.catalog.into(), objectId: self.oid.into(), objectSubId: self.column }
     }
 
-    pub fn from_dependent(row: &DependencyForm) -> Self {
+    fn from_dependent(row: &DependencyForm) -> Self {
         Self { catalog: row.classid.into(), oid: row.objid.into(), column: row.objsubid }
     }
 
-    pub fn from_referenced(row: &DependencyForm) -> Self {
+    fn from_referenced(row: &DependencyForm) -> Self {
         Self { catalog: row.refclassid.into(), oid: row.refobjid.into(), column: row.refobjsubid }
     }
 
@@ -76,11 +86,16 @@ impl CatalogObject {
 
     /// Returns the member of a temporary schema that this object is or belongs to, such as the table of a trigger.
     pub unsafe fn find_temporary_owner(self) -> Option<Self> {
+        self.find_temporary_schema_member().map(|(owner, _)| owner)
+    }
+
+    /// Returns the result of `find_temporary_owner` with its schema.
+    pub unsafe fn find_temporary_schema_member(self) -> Option<(Self, pg_sys::Oid)> {
         let (mut candidates, mut visited_oids) = (vec![self], BTreeSet::from([self.oid]));
         while let Some(object) = candidates.pop() {
             for row in catalog::list_dependencies(object.catalog.into(), object.oid.into()) {
                 if row.refclassid == pg_sys::NamespaceRelationId && pg_sys::isAnyTempNamespace(row.refobjid) {
-                    return Some(Self { column: 0, ..object });
+                    return Some((Self { column: 0, ..object }, row.refobjid));
                 }
                 if !row.has_type(DependencyType::DEPENDENCY_NORMAL) && visited_oids.insert(row.refobjid.into()) {
                     candidates.push(Self::from_referenced(&row));
@@ -115,8 +130,8 @@ impl CatalogObject {
         DELETION_LOCKS.borrow_mut().entry(HeldLock::for_deletion(self.catalog, self.oid)).or_insert(request_index);
     }
 
-    /// Locks the temporary objects that depend on this one, and returns one that its drop would need CASCADE for.
-    unsafe fn lock_dependents(self, request_index: usize) -> Option<Self> {
+    /// Locks the temporary objects that depend on this one, and returns those that its drop would need CASCADE for.
+    unsafe fn lock_dependents(self, request_index: usize) -> Vec<Self> {
         for (_, owner) in self.list_temporary_dependents() {
             owner.acquire_deletion_lock(request_index);
         }
@@ -124,7 +139,10 @@ impl CatalogObject {
         let needs_cascade = |row: &DependencyForm| {
             row.has_type(DependencyType::DEPENDENCY_NORMAL) && !Self::from_dependent(row).is_cascaded()
         };
-        self.list_temporary_dependents().into_iter().find_map(|(row, owner)| needs_cascade(&row).then_some(owner))
+        self.list_temporary_dependents()
+            .into_iter()
+            .filter_map(|(row, owner)| needs_cascade(&row).then_some(owner))
+            .collect()
     }
 
     /// The locks keep a recorded object from removing its dependency before the commit.
@@ -158,27 +176,63 @@ impl CatalogObject {
     }
 }
 
-/// Waits for the users of the dependent temporary objects, and raises PostgreSQL's error if one forbids its change.
-pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_index: usize) {
-    CASCADED_OBJECTS.borrow_mut().retain(|_, index| *index < request_index);
-    temporary_owners::truncate_changes(request_index);
+/// Waits for the users of the dependent temporary objects, and rejects those that forbid their change.
+pub unsafe fn check_statement(changes: &StatementChanges, request_index: usize) {
+    discard_requests(request_index);
+    // The temporary objects that it drops do not restrict the statement's other drops.
+    changes.owner_change.iter().for_each(|action| temporary_owners::record_change(action, request_index));
+    check_objects(&changes.objects, request_index);
+    if CHECKED_REQUEST_COUNT.get() == request_index {
+        CHECKED_REQUEST_COUNT.set(request_index + 1);
+    }
+}
+
+/// Checks the `statements` of an entry, unless this session has served them all. Must run under the entry's locks.
+pub unsafe fn check_missed_statements(statements: &[StatementChanges]) {
+    if CHECKED_REQUEST_COUNT.get() >= statements.len() {
+        return;
+    }
+    clear_requests();
+    for (request_index, changes) in statements.iter().enumerate() {
+        changes.owner_change.iter().for_each(|action| temporary_owners::reject_missed_change(action));
+        check_objects(&changes.objects, request_index);
+    }
+}
+
+/// Keeps the effects of the first `request_count` requests.
+pub fn discard_requests(request_count: usize) {
+    CHECKED_REQUEST_COUNT.set(CHECKED_REQUEST_COUNT.get().min(request_count));
+    CASCADED_OBJECTS.borrow_mut().retain(|_, index| *index < request_count);
+    temporary_owners::truncate_changes(request_count);
+}
+
+pub fn clear_requests() {
+    discard_requests(0);
+    DELETION_LOCKS.borrow_mut().clear();
+}
+
+unsafe fn check_objects(changes: &[(CatalogObject, ObjectChange)], request_index: usize) {
     for &(object, change) in changes {
-        let find_table = |tables: Vec<pg_sys::Oid>| {
+        let select_tables = |tables: Vec<pg_sys::Oid>| {
             let tables =
                 tables.into_iter().filter(|&oid| pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_RELATION);
-            tables.map(|oid| CatalogObject::new(pg_sys::RelationRelationId, oid)).find(|table| !table.is_cascaded())
+            tables
+                .map(|oid| CatalogObject::new(pg_sys::RelationRelationId, oid))
+                .filter(|table| !table.is_cascaded())
+                .collect()
         };
-        let find_child = || {
+        let lock_children = || {
             let children = temporary_children::lock_children(object.oid.into());
             for &child in &children {
                 CatalogObject::new(pg_sys::RelationRelationId, child).record_deletion_lock(request_index);
             }
-            find_table(children)
+            select_tables(children)
         };
-        let refuse_for = |dependent: Option<CatalogObject>, sqlstate, action| {
-            if let Some([name, dependent]) = dependent.map(|each| [object, each].map(|each| each.format_description()))
-            {
-                Report::new(sqlstate, format!("cannot {action} {name} because {dependent} depends on it")).raise();
+        let refuse_for = |dependents: Vec<CatalogObject>, sqlstate, action| {
+            for dependent in dependents {
+                let [name, dependent_name] = [object, dependent].map(|each| each.format_description());
+                let message = format!("cannot {action} {name} because {dependent_name} depends on it");
+                reject_temporary_object(dependent, sqlstate, &message);
             }
         };
         match change {
@@ -187,13 +241,12 @@ pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_i
             ObjectChange::AlterColumnType => {
                 refuse_for(object.lock_dependents(request_index), "0A000", "alter the type of")
             }
-            ObjectChange::AlterChildren => refuse_for(find_child(), "0A000", "alter"),
-            ObjectChange::RenameInChildren => _ = find_child(),
-            ObjectChange::AlterTypeRestrict => refuse_for(find_child(), "2BP01", "alter"),
+            ObjectChange::AlterChildren => refuse_for(lock_children(), "0A000", "alter"),
+            ObjectChange::RenameInChildren => _ = lock_children(),
+            ObjectChange::AlterTypeRestrict => refuse_for(lock_children(), "2BP01", "alter"),
             ObjectChange::ValidateDomain => {
-                refuse_for(find_table(list_temporary_users(object.oid.into())), "0A000", "validate")
+                refuse_for(select_tables(list_temporary_users(object.oid.into())), "0A000", "validate")
             }
-            ObjectChange::ChangeOwned(action) => temporary_owners::record_change(object.oid, action, request_index),
             ObjectChange::DropRole => temporary_owners::check_role_is_unused(object.oid),
         }
     }
@@ -209,10 +262,6 @@ pub unsafe fn drop_cascaded_objects(request_count: usize) {
     let objects = CASCADED_OBJECTS.borrow().clone().into_iter().filter(|&(_, index)| index < request_count);
     let targets = objects.map(|(object, _)| object.find_deletion_target());
     drop_objects(targets.filter(|target| target.column == 0 && target.find_temporary_owner().is_some()).collect());
-}
-
-pub fn clear_cascaded_objects() {
-    CASCADED_OBJECTS.borrow_mut().clear();
 }
 
 /// Returns the object that `change` drops, or the column whose type it changes.
@@ -231,7 +280,7 @@ unsafe fn find_removed_object(catalog: &Catalog, change: &RowChange) -> Option<C
     })
 }
 
-/// Must run before `changes` are applied. For a node that the statement skipped, see `temporary_references`.
+/// Must run before `changes` are applied.
 pub unsafe fn drop_dependents(changes: &[RowChange]) {
     let mut targets = BTreeSet::new();
     for changes in changes.chunk_by(|left, right| left.catalog == right.catalog) {

@@ -1,16 +1,18 @@
 //! Extends another node's DROP OWNED, REASSIGN OWNED and DROP ROLE to the temporary objects here.
 //!
-//! The statement only selects and locks the objects, because it may be rolled back to a savepoint. Its commit changes them.
+//! The statement selects and locks the objects, and its commit changes them, because it may be rolled back to a savepoint. Until
+//! then, checks see its effect in a dry run: a subtransaction that makes the pending changes and is rolled back.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::ffi::CString;
 
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
 use super::temporary_dependents::{CatalogObject, drop_cascaded_objects};
+use super::temporary_sessions::{reject_object_in_database, reject_temporary_object};
 use crate::ddl::catalog::{self, OpenRelation, build_oid_key, get_form, to_string};
-use crate::error::Report;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 
@@ -36,8 +38,13 @@ struct SharedDependencyForm {
     dependency_type: u8,
 }
 
-/// A temporary object that depends on a role, and the `dependency_type`.
-type Dependent = (CatalogObject, u8);
+/// A temporary object that depends on a role.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Dependent {
+    object: CatalogObject,
+    role: u32,
+    dependency_type: u8,
+}
 
 unsafe fn list_dependencies(role: u32) -> Vec<SharedDependencyForm> {
     let dependencies = OpenRelation::open(catalog::SHARED_DEPEND.into(), pg_sys::AccessShareLock);
@@ -56,66 +63,99 @@ pub unsafe fn list_granted_databases(role: Oid) -> Vec<Oid> {
         .collect()
 }
 
-/// Returns the dependents that `role` has in the current database once `PENDING_CHANGES` are applied.
+/// Returns the dependents that `role` has in the current database.
 unsafe fn list_dependents(role: u32) -> BTreeSet<Dependent> {
     let rows = list_dependencies(role).into_iter().filter(|row| row.database == pg_sys::MyDatabaseId);
-    let mut dependents: BTreeSet<_> = rows
-        .map(|row| (CatalogObject::from_address(row.object), row.dependency_type))
-        .filter(|(object, _)| object.find_temporary_owner().is_some())
-        .collect();
-    for change in PENDING_CHANGES.borrow().iter() {
-        if change.role == role {
-            dependents = &dependents - &change.dependents;
-        }
-        if change.action.new_owner == Some(role) {
-            // The privileges of an owner have no row.
-            dependents.retain(|&(object, _)| {
-                !change.dependents.contains(&(CatalogObject { column: 0, ..object }, OWNER_DEPENDENCY))
-            });
-            dependents.extend(&change.dependents);
-        }
-    }
-    dependents
+    rows.map(|row| Dependent {
+        object: CatalogObject::from_address(row.object),
+        role,
+        dependency_type: row.dependency_type,
+    })
+    .filter(|dependent| dependent.object.find_temporary_owner().is_some())
+    .collect()
+}
+
+/// A role that the served transaction has created has no name here.
+unsafe fn format_role_name(role: u32) -> String {
+    pg_sys::GetUserNameFromId(role.into(), true).as_ref().map_or(role.to_string(), |name| to_string(name))
 }
 
 /// The other node has found no object of `role`, so any that another database has here is temporary.
 pub unsafe fn check_role_is_unused(role: u32) {
-    if list_dependencies(role).iter().any(|row| ![Oid::INVALID, pg_sys::MyDatabaseId].contains(&row.database))
-        || list_dependents(role).iter().any(|(object, _)| !object.is_cascaded())
-    {
-        // A role that the served transaction has created has no name here.
-        let name =
-            pg_sys::GetUserNameFromId(role.into(), true).as_ref().map_or(role.to_string(), |name| to_string(name));
-        Report::new("2BP01", format!("role \"{name}\" cannot be dropped because some objects depend on it")).raise();
+    let message = format!("role \"{}\" cannot be dropped because some objects depend on it", format_role_name(role));
+    for row in list_dependencies(role) {
+        if ![Oid::INVALID, pg_sys::MyDatabaseId].contains(&row.database) {
+            reject_object_in_database(row.database, "2BP01", &message);
+        }
+    }
+    for dependent in read_in_dry_run(|| list_dependents(role)) {
+        if !dependent.object.is_cascaded() {
+            reject_temporary_object(dependent.object, "2BP01", &message);
+        }
     }
 }
 
 /// DROP OWNED, or REASSIGN OWNED if it has a `new_owner`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OwnerChange {
-    /// The `current_user` of the statement.
-    pub user: u32,
+    pub roles: Vec<u32>,
     pub new_owner: Option<u32>,
     pub behavior: pg_sys::DropBehavior::Type,
+    /// The `current_user` of the statement, or the bootstrap superuser for any superuser.
+    pub user: u32,
+    /// The other roles whose privileges `user` has, unless it is a superuser. Their memberships may be uncommitted.
+    pub inherited_roles: Vec<u32>,
 }
 
 struct PendingChange {
     request_index: usize,
-    role: u32,
     action: OwnerChange,
-    /// Those that `role` had at the time of the statement.
-    dependents: BTreeSet<Dependent>,
+    /// Those that `action.roles` had at the time of the statement.
+    dependents: Vec<Dependent>,
 }
 
-/// The changes of the served transaction that wait for its commit, or for its entry to create their new owner.
-static PENDING_CHANGES: BackendLocal<RefCell<VecDeque<PendingChange>>> =
-    BackendLocal::new(RefCell::new(VecDeque::new()));
+/// The changes of the served transaction that wait for its commit.
+static PENDING_CHANGES: BackendLocal<RefCell<Vec<PendingChange>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
-/// Selects and locks the objects of `role` that `action` changes.
-pub unsafe fn record_change(role: u32, action: OwnerChange, request_index: usize) {
-    let mut dependents = list_dependents(role);
-    dependents.retain(|&(_, dependency_type)| action.new_owner.is_none() || dependency_type == OWNER_DEPENDENCY);
-    for &(object, dependency_type) in &dependents {
+impl OwnerChange {
+    unsafe fn list_changed_dependents(&self) -> Vec<Dependent> {
+        let dependents = self.roles.iter().flat_map(|&role| list_dependents(role));
+        dependents
+            .filter(|dependent| self.new_owner.is_none() || dependent.dependency_type == OWNER_DEPENDENCY)
+            .collect()
+    }
+
+    /// Returns the role that revokes the privileges of `dependent`. That is `user`, unless one of its memberships is uncommitted
+    /// and so invisible here.
+    unsafe fn select_revoker(&self, Dependent { object, role, .. }: Dependent) -> u32 {
+        if self.inherited_roles.iter().all(|&other| pg_sys::has_privs_of_role(self.user.into(), other.into())) {
+            return self.user;
+        }
+        let iter_candidates = || [self.user].into_iter().chain(self.inherited_roles.iter().copied());
+        let is_owner = |&other: &u32| pg_sys::object_ownercheck(object.catalog.into(), object.oid.into(), other.into());
+        let is_other_grantee =
+            |&other: &u32| other != role && list_dependents(other).iter().any(|each| each.object.oid == object.oid);
+        iter_candidates().find(is_owner).or_else(|| iter_candidates().find(is_other_grantee)).unwrap_or(role)
+    }
+
+    /// After an error, the rollback restores the user.
+    unsafe fn revoke_privileges(&self, dependent: Dependent) {
+        let (Dependent { object, role, .. }, mut user, mut context) = (dependent, Oid::INVALID, 0);
+        pg_sys::GetUserIdAndSecContext(&mut user, &mut context);
+        let revoker = self.select_revoker(dependent).into();
+        pg_sys::SetUserIdAndSecContext(revoker, context | pg_sys::SECURITY_LOCAL_USERID_CHANGE as i32);
+        pg_sys::RemoveRoleFromObjectACL(role.into(), object.catalog.into(), object.oid.into());
+        pg_sys::SetUserIdAndSecContext(user, context);
+    }
+}
+
+/// Selects and locks the objects that `action` changes, and raises the error that PostgreSQL has for changing them.
+pub unsafe fn record_change(action: &OwnerChange, request_index: usize) {
+    let mut dependents = read_in_dry_run(|| action.list_changed_dependents());
+    if dependents.is_empty() {
+        return;
+    }
+    for &Dependent { object, dependency_type, .. } in &dependents {
         match object.find_temporary_owner() {
             Some(owner) if dependency_type == PRIVILEGE_DEPENDENCY => owner.acquire_revocation_lock(request_index),
             Some(owner) => owner.acquire_deletion_lock(request_index),
@@ -123,18 +163,22 @@ pub unsafe fn record_change(role: u32, action: OwnerChange, request_index: usize
         }
     }
     // The holder of a lock may have dropped its object, or changed the owner.
-    let mut dependents = &dependents & &list_dependents(role);
-    // The commit revokes as the object's owner, which requires `action.user` to have that role's privileges.
-    dependents.retain(|&(object, dependency_type)| {
-        dependency_type != PRIVILEGE_DEPENDENCY
-            || pg_sys::object_ownercheck(object.catalog.into(), object.oid.into(), action.user.into())
-    });
-    for &(object, dependency_type) in &dependents {
-        if action.new_owner.is_none() && dependency_type == OWNER_DEPENDENCY {
-            object.record_drop(request_index);
-        }
+    let current_dependents = BTreeSet::from_iter(read_in_dry_run(|| action.list_changed_dependents()));
+    dependents.retain(|dependent| current_dependents.contains(dependent));
+    let mut dropped_objects: Vec<_> = dependents.iter().map(|dependent| dependent.object).collect();
+    PENDING_CHANGES.borrow_mut().push(PendingChange { request_index, action: action.clone(), dependents });
+    read_in_dry_run(|| dropped_objects.retain(|object| object.find_temporary_owner().is_none()));
+    dropped_objects.into_iter().for_each(|object| object.record_drop(request_index));
+}
+
+/// Rejects the objects that `action` would change. This node has missed its statement, so it is unknown which existed then.
+pub unsafe fn reject_missed_change(action: &OwnerChange) {
+    let command = if action.new_owner.is_some() { "REASSIGN OWNED" } else { "DROP OWNED" };
+    for Dependent { object, role, .. } in action.list_changed_dependents() {
+        let (name, description) = (format_role_name(role), object.format_description());
+        let message = format!("{command} BY \"{name}\" missed {description}, whose compute node did not respond");
+        reject_temporary_object(object, "55006", &message);
     }
-    PENDING_CHANGES.borrow_mut().push_back(PendingChange { request_index, role, action, dependents });
 }
 
 /// Keeps the changes of the first `request_count` requests.
@@ -142,55 +186,62 @@ pub fn truncate_changes(request_count: usize) {
     PENDING_CHANGES.borrow_mut().retain(|change| change.request_index < request_count);
 }
 
-/// Must run before the entry is applied, which may drop the roles.
-pub unsafe fn begin_changes(request_count: usize) {
-    truncate_changes(request_count);
-    // An object skips an intermediate owner that is missing, because the transaction may have dropped that role again.
-    let (mut changes, mut owned_objects) = (PENDING_CHANGES.take(), BTreeSet::new());
-    for change in changes.iter_mut().rev() {
-        let is_owner_missing = change.is_owner_missing();
-        change.dependents.retain(|&(object, dependency_type)| {
-            dependency_type != OWNER_DEPENDENCY || owned_objects.insert(object) || !is_owner_missing
-        });
+/// Calls `read_catalog` with `PENDING_CHANGES` applied. After an error, the sender's ROLLBACK TO ends the subtransaction.
+unsafe fn read_in_dry_run<T>(read_catalog: impl FnOnce() -> T) -> T {
+    if PENDING_CHANGES.borrow().is_empty() {
+        return read_catalog();
     }
-    changes.retain(|change| !change.dependents.is_empty());
-    PENDING_CHANGES.replace(changes);
+    let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
+    pg_sys::BeginInternalSubTransaction(std::ptr::null());
     apply_pending_changes();
+    let result = read_catalog();
+    pg_sys::RollbackAndReleaseCurrentSubTransaction();
+    pg_sys::MemoryContextSwitchTo(context);
+    pg_sys::CurrentResourceOwner = owner;
+    result
 }
 
+/// Must run before the entry is applied, which may drop the roles.
 pub unsafe fn apply_pending_changes() {
-    let (mut changes, mut dropped_objects) = (PENDING_CHANGES.take(), pg_sys::new_object_addresses());
-    while let Some(change) = changes.pop_front_if(|change| !change.is_owner_missing()) {
-        if change.action.new_owner.is_none() && change.action.behavior == pg_sys::DropBehavior::DROP_RESTRICT {
-            // What an earlier statement has dropped must not restrict this one.
-            drop_cascaded_objects(change.request_index);
-        }
-        change.apply_to_temporary_objects(dropped_objects);
-        // The objects of one statement's roles may depend on each other.
-        if changes.front().is_none_or(|next_change| next_change.request_index != change.request_index) {
-            let flags = pg_sys::PERFORM_DELETION_QUIETLY as i32;
-            pg_sys::performMultipleDeletions(dropped_objects, change.action.behavior, flags);
-            dropped_objects = pg_sys::new_object_addresses();
-        }
+    let changes = PENDING_CHANGES.borrow();
+    if changes.is_empty() {
+        return;
     }
-    PENDING_CHANGES.replace(changes);
+    let roles = OpenRelation::open(pg_sys::AuthIdRelationId, pg_sys::RowExclusiveLock);
+    let new_owners = changes.iter().filter_map(|change| change.action.new_owner);
+    let placeholders: Vec<_> = new_owners.filter_map(|role| insert_missing_role(&roles, role)).collect();
+    changes.iter().for_each(|change| change.apply_to_temporary_objects());
+    placeholders.into_iter().for_each(|row| pg_sys::CatalogTupleDelete(roles.0, &raw mut (*row).t_self));
+    pg_sys::CommandCounterIncrement();
+}
+
+/// PostgreSQL requires a new owner to exist. Returns the placeholder row for `role`, if the served transaction has created it.
+unsafe fn insert_missing_role(roles: &OpenRelation, role: u32) -> Option<pg_sys::HeapTuple> {
+    let find_role = |oid: u32| catalog::find_cached_row(pg_sys::SysCacheIdentifier::AUTHOID, oid.into());
+    find_role(role).is_none().then(|| {
+        let row = find_role(pg_sys::ROLE_PG_MONITOR).expect("a predefined role cannot be dropped");
+        let name = CString::new(format!("pg_uncommitted_{role}")).expect("the name has no zero byte");
+        let form = get_form::<pg_sys::FormData_pg_authid>(row);
+        form.oid = role.into();
+        pg_sys::namestrcpy(&mut form.rolname, name.as_ptr());
+        pg_sys::CatalogTupleInsert(roles.0, row);
+        pg_sys::CommandCounterIncrement();
+        row
+    })
 }
 
 impl PendingChange {
-    unsafe fn is_owner_missing(&self) -> bool {
-        let cache = pg_sys::SysCacheIdentifier::AUTHOID;
-        self.action.new_owner.is_some_and(|oid| catalog::find_cached_row(cache, oid.into()).is_none())
-    }
-
-    /// Adds the objects that the caller must drop to `dropped_objects`.
-    unsafe fn apply_to_temporary_objects(&self, dropped_objects: *mut pg_sys::ObjectAddresses) {
-        let role = Oid::from(self.role);
-        // An earlier change or the entry may have dropped an object.
-        for &(object, dependency_type) in
-            self.dependents.iter().filter(|(object, _)| object.find_temporary_owner().is_some())
-        {
-            let address @ pg_sys::ObjectAddress { classId: catalog, objectId: oid, .. } = object.to_address();
-            match (dependency_type, self.action.new_owner.map(Oid::from)) {
+    unsafe fn apply_to_temporary_objects(&self) {
+        if self.action.new_owner.is_none() && self.action.behavior == pg_sys::DropBehavior::DROP_RESTRICT {
+            // What an earlier statement has dropped must not restrict this one.
+            drop_cascaded_objects(self.request_index);
+        }
+        let dropped_objects = pg_sys::new_object_addresses();
+        // An earlier change may have dropped an object.
+        for &dependent in self.dependents.iter().filter(|dependent| dependent.object.find_temporary_owner().is_some()) {
+            let address @ pg_sys::ObjectAddress { classId: catalog, objectId: oid, .. } = dependent.object.to_address();
+            let role = Oid::from(dependent.role);
+            match (dependent.dependency_type, self.action.new_owner.map(Oid::from)) {
                 (OWNER_DEPENDENCY, Some(owner)) if catalog == pg_sys::RelationRelationId => {
                     pg_sys::ATExecChangeOwner(oid, owner, true, pg_sys::AccessExclusiveLock as i32)
                 }
@@ -198,7 +249,7 @@ impl PendingChange {
                     call_guarded!(AlterTypeOwner_oid(oid, owner, true))
                 }
                 (OWNER_DEPENDENCY, Some(owner)) => call_guarded!(AlterObjectOwner_internal(catalog, oid, owner)),
-                (PRIVILEGE_DEPENDENCY, None) => pg_sys::RemoveRoleFromObjectACL(role, catalog, oid),
+                (PRIVILEGE_DEPENDENCY, None) => self.action.revoke_privileges(dependent),
                 (POLICY_DEPENDENCY, None) if call_guarded!(RemoveRoleFromObjectPolicy(role, catalog, oid)) => {}
                 (OWNER_DEPENDENCY | POLICY_DEPENDENCY, None) => {
                     pg_sys::add_exact_object_address(&address, dropped_objects)
@@ -207,5 +258,11 @@ impl PendingChange {
             }
             pg_sys::CommandCounterIncrement();
         }
+        // The objects may depend on each other.
+        pg_sys::performMultipleDeletions(
+            dropped_objects,
+            self.action.behavior,
+            pg_sys::PERFORM_DELETION_QUIETLY as i32,
+        );
     }
 }

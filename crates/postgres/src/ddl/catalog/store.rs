@@ -18,6 +18,8 @@ use waterline_types::{
     SortOrder, TableDescriptor, TableId, Value, error,
 };
 
+use crate::ddl::apply::temporary_dependents::StatementChanges;
+use crate::ddl::apply::updates_in_place::UpdateInPlace;
 use crate::ddl::catalog::RowChange;
 use crate::ddl::locks::HeldLock;
 use crate::error::OrRaise;
@@ -28,7 +30,7 @@ pub type Storage = Transaction<Connection>;
 
 pub const CATALOG_ROWS: TableId = TableId(1);
 pub const HISTORY: TableId = TableId(2);
-/// The address of each compute node, by name, and the rows of `temporary_references`.
+/// The address of each compute node, by name. Format 3 also stored rows under the key prefix 1, which nothing reads.
 pub const NODES: TableId = TableId(3);
 /// Has no rows. Its keys name cluster-wide locks.
 pub const LOCKS: TableId = TableId::OBJECT_LOCKS;
@@ -47,6 +49,7 @@ pub struct Head {
     pub last_builtin_oid: u32,
 }
 
+/// A node reads only the entries that were appended after its start, so none that an earlier format has stored.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HistoryEntry {
     pub database: u32,
@@ -56,6 +59,10 @@ pub struct HistoryEntry {
     pub changes: Vec<RowChange>,
     /// The template of the database that the entry creates.
     pub template_name: Option<String>,
+    /// The checks of temporary objects, for a node that has missed them.
+    pub statements: Vec<StatementChanges>,
+    /// For the locked relations that have no row in `changes`.
+    pub updates_in_place: Vec<UpdateInPlace>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -35,7 +35,6 @@ pub enum LockKind {
     DatabaseName,
     ConcurrentStatement,
     ReferencedByDetach,
-    TemporaryReferences,
 }
 
 /// The tables whose writers the current transaction has excluded.

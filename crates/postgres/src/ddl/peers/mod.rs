@@ -24,7 +24,7 @@ use waterline_types::{ClusterId, Lsn, SequenceId};
 
 use self::libpq::{Failure, PeerConnection};
 use self::nodes::Node;
-use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
+use crate::ddl::apply::temporary_dependents::StatementChanges;
 use crate::ddl::catalog::store::{self, HistoryEntry};
 use crate::ddl::catalog::to_string;
 use crate::ddl::locks::{HeldLock, TopOwnerScope};
@@ -44,6 +44,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A transaction that has run for longer looks again, before it commits, for nodes that it has no session on.
 const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
+/// GRANT takes no lock that conflicts with another change of privileges, and that error has no SQLSTATE of its own.
+const CONCURRENT_UPDATE_MESSAGE: &str = "tuple concurrently updated";
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
 const SESSION_OPTIONS: &str = "-c idle_session_timeout=3s -c deadlock_timeout=200ms -c statement_timeout=0 \
     -c lock_timeout=0 -c transaction_timeout=0 -c idle_in_transaction_session_timeout=0 -c event_triggers=off \
@@ -104,7 +106,7 @@ pub enum PeerRequest {
         locks: Vec<HeldLock>,
     },
     CheckTemporaryDependents {
-        changes: Vec<(CatalogObject, ObjectChange)>,
+        changes: StatementChanges,
         /// The number of earlier such requests of the transaction that were not rolled back.
         request_index: usize,
     },
@@ -122,6 +124,11 @@ const fn build_lock_request(locks: Vec<HeldLock>) -> PeerRequest {
 /// Only shows whether a session is alive.
 const EMPTY_REQUEST: PeerRequest = build_lock_request(Vec::new());
 
+/// Returns `sqlstate` if it is one with which another node's checks refuse a change.
+fn find_check_sqlstate(sqlstate: &str) -> Option<&'static str> {
+    ["0A000", "2BP01", "42501", "55006"].into_iter().find(|&code| code == sqlstate)
+}
+
 /// The error of a request that waits for locks.
 struct Refusal {
     node_name: String,
@@ -132,7 +139,9 @@ struct Refusal {
 impl Refusal {
     fn raise(self) -> ! {
         let detail = match self.sqlstate {
-            "2BP01" | "0A000" => format!("The temporary object is on {}.", get_node_name(&self.node_name)),
+            code if find_check_sqlstate(code).is_some() => {
+                format!("The temporary object is on {}.", get_node_name(&self.node_name))
+            }
             _ => format!("The lock is held on {}.", get_node_name(&self.node_name)),
         };
         Report::new(self.sqlstate, self.message).with_detail(detail).raise()
@@ -142,8 +151,6 @@ impl Refusal {
 struct Peer {
     node: Node,
     connection: PeerConnection,
-    /// The session has missed earlier requests of the transaction.
-    is_late: bool,
 }
 
 #[derive(Default)]
@@ -227,11 +234,7 @@ impl Peer {
             }
             Some(result) => result,
         };
-        result.inspect_err(|failure| report_skipped(&node, failure)).ok().map(|connection| Self {
-            node,
-            connection,
-            is_late: false,
-        })
+        result.inspect_err(|failure| report_skipped(&node, failure)).ok().map(|connection| Self { node, connection })
     }
 
     unsafe fn run_query(&mut self, query: &str, timeout: Duration) -> Result<(), Failure> {
@@ -280,13 +283,6 @@ pub fn is_granted(lock: &HeldLock) -> bool {
 /// Returns the names of the nodes that hold the current transaction's locks, this one included.
 pub unsafe fn list_locking_nodes() -> Vec<String> {
     PEERS.borrow().active.iter().flatten().map(|peer| peer.node.name.clone()).chain([nodes::get_own_name()]).collect()
-}
-
-/// Returns those of `list_locking_nodes` that have served every request of the current transaction.
-pub unsafe fn list_unskipped_nodes() -> Vec<String> {
-    let is_late =
-        |name: &String| PEERS.borrow().active.iter().flatten().any(|peer| peer.is_late && peer.node.name == *name);
-    list_locking_nodes().into_iter().filter(|name| !is_late(name)).collect()
 }
 
 /// Returns whether a registered node does not hold the current transaction's locks.
@@ -359,8 +355,9 @@ unsafe fn try_locking_request(
             None | Some(Ok(())) => true,
             // A node that cannot reach the log is skipped.
             Some(Err(Failure::Statement { sqlstate, message })) if sqlstate != "58000" => {
+                let default_code = if message == CONCURRENT_UPDATE_MESSAGE { "40001" } else { "55P03" };
                 let sqlstate =
-                    ["40P01", "2BP01", "0A000"].into_iter().find(|&code| code == sqlstate).unwrap_or("55P03");
+                    if sqlstate == "40P01" { "40P01" } else { find_check_sqlstate(&sqlstate).unwrap_or(default_code) };
                 result = Err(Refusal { node_name: peer.node.name.clone(), sqlstate, message });
                 true
             }
@@ -383,13 +380,13 @@ unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str) -> Option<Report> {
     peers.retain_mut(|peer| {
         let Err(failure) = peer.connection.finish_query(deadline) else { return true };
         let report = match &failure {
-            Failure::Statement { sqlstate, message } if sqlstate == "55006" => Report::new("55006", message),
-            Failure::Statement { sqlstate, message } if sqlstate == "2BP01" => Report::new("2BP01", message),
-            // GRANT takes no lock that conflicts with another change of privileges, and that error has no SQLSTATE of its own.
+            Failure::Statement { sqlstate, message } if let Some(code) = find_check_sqlstate(sqlstate) => {
+                Report::new(code, message)
+            }
             Failure::Statement { sqlstate, message }
                 if sqlstate == "55P03"
                     || sqlstate == "40P01"
-                    || message == "tuple concurrently updated" && remote_dependents::has_owner_changes() =>
+                    || message == CONCURRENT_UPDATE_MESSAGE && remote_dependents::has_owner_changes() =>
             {
                 Report::new("40001", "could not serialize access due to a concurrent schema change")
             }
@@ -435,7 +432,7 @@ pub unsafe fn add_late_nodes() {
         if let Some(mut peer) = Peer::begin(node, None)
             && peer.attempt_request(&request, Duration::ZERO, None).is_ok()
         {
-            PEERS.borrow_mut().active.get_or_insert_default().push(Peer { is_late: true, ..peer });
+            PEERS.borrow_mut().active.get_or_insert_default().push(peer);
         }
     }
 }

@@ -74,7 +74,8 @@ unsafe fn serve_request(request: PeerRequest) {
         PeerRequest::Prepare { version, entry, request_count } => {
             progress::wait_for_version(version - 1);
             APPLY_LOCK.acquire();
-            apply::temporary_owners::begin_changes(request_count);
+            apply::temporary_dependents::discard_requests(request_count);
+            apply::temporary_owners::apply_pending_changes();
             entry.iter().for_each(|entry| apply::apply_changes(entry));
             IS_ENTRY_WRITTEN.set(entry.is_some());
             IS_PREPARED.set(true);
@@ -93,7 +94,7 @@ unsafe fn serve_request(request: PeerRequest) {
         PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
         PeerRequest::CheckTemplateIsUnused { template } => databases::lock_unused_template(template.into()),
         PeerRequest::CheckTemporaryDependents { changes, request_index } => {
-            apply::temporary_dependents::check_changes(&changes, request_index)
+            apply::temporary_dependents::check_statement(&changes, request_index)
         }
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
         PeerRequest::ExtendWait { token, timeout } => wait_deadline::extend_wait(token, timeout),
@@ -121,9 +122,7 @@ pub unsafe fn end_transaction(is_committed: bool) {
         IS_ENTRY_WRITTEN.set(false);
         expire_sequence_ranges();
         HAS_EXCLUDED_WRITERS.set(false);
-        apply::temporary_owners::truncate_changes(0);
-        apply::temporary_dependents::take_deletion_locks(0);
-        apply::temporary_dependents::clear_cascaded_objects();
+        apply::temporary_dependents::clear_requests();
         nodes::end_peer_transaction();
     }
 }

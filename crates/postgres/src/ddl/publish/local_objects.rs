@@ -42,7 +42,6 @@ pub unsafe fn remove_local_rows(captured: &mut Vec<CapturedCatalog>) {
     if let Some(dependencies) = captured.iter().find(|each| each.catalog.oid == catalog::DEPEND) {
         let new_rows = dependencies.rows.iter().filter(|row| row.state == RowState::Inserted);
         new_rows.for_each(|row| check_dependency(&dependencies.catalog, row.tuple));
-        super::temporary_references::store_new_references(dependencies);
     }
     for CapturedCatalog { catalog, rows } in captured.iter_mut() {
         let get_oids =

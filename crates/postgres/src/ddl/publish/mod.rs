@@ -7,7 +7,6 @@
 pub mod capture;
 pub mod descriptors;
 pub mod local_objects;
-pub mod temporary_references;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +19,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, error};
 
 use self::capture::{CapturedCatalog, RowState};
+use crate::ddl::apply::updates_in_place::UpdateInPlace;
 use crate::ddl::apply::{freshness, progress};
 use crate::ddl::catalog::object_ids;
 use crate::ddl::catalog::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
@@ -166,7 +166,9 @@ unsafe fn publish_changes() {
     });
     progress::wait_for_version(head.version);
     APPLY_LOCK.acquire();
-    add_updates_in_place(&ddl_locks, &mut changes);
+    refresh_class_rows(&mut changes);
+    let row_changes = changes.values().map(|keyed| keyed.change.clone()).collect();
+    let updates_in_place = add_updates_in_place(&ddl_locks, &mut changes);
     let storage_changes = descriptors::derive_changes(&captured, altered_relations);
     let template_name = captured.iter().find(|each| each.catalog.oid == catalog::DATABASE).and_then(|databases| {
         let position = store::run_separately(|storage| block_on(storage.fetch_read_position()));
@@ -176,8 +178,10 @@ unsafe fn publish_changes() {
         database: pg_sys::MyDatabaseId.into(),
         locks: cluster_locks,
         invalidated_relations,
-        changes: changes.values().map(|keyed| keyed.change.clone()).collect(),
+        changes: row_changes,
         template_name,
+        statements: remote_dependents::list_statements(),
+        updates_in_place,
     };
     transaction::with(|storage| {
         let touch = (!has_only_statistics).then_some(CatalogChange::Touch);
@@ -199,7 +203,6 @@ unsafe fn publish_changes() {
     });
     // A cancellation skips the nodes that had not answered, where a transaction may conflict with the entry.
     pgrx::check_for_interrupts!();
-    temporary_references::check_dropped_objects(&remote_dependents::list_restricted_drops());
     if !has_only_statistics {
         add_catalog_change(peers::build_invalidation());
     }
@@ -239,16 +242,33 @@ unsafe fn encode_changes(captured: &[CapturedCatalog]) -> ChangesByKey {
     changes
 }
 
-/// Adds the `pg_class` rows of the locked relations. CREATE INDEX and ANALYZE overwrite those in place, which leaves
-/// no transaction id.
-unsafe fn add_updates_in_place(ddl_locks: &[HeldLock], changes: &mut ChangesByKey) {
+/// Reads the transaction's `pg_class` rows again, which the entries since their capture may have updated in place.
+unsafe fn refresh_class_rows(changes: &mut ChangesByKey) {
     let catalog = Catalog::open(catalog::CLASS, pg_sys::AccessShareLock);
+    for KeyedChange { change, .. } in changes.values_mut() {
+        if change.catalog == catalog::CLASS
+            && !change.is_deleted
+            && let Some(&tuple) = catalog.find_rows(change.to_tuple()).first()
+        {
+            *change = catalog.encode_change(tuple, false);
+        }
+    }
+}
+
+/// Adds the `pg_class` rows of the locked relations that `changes` lacks, and returns them as updates. CREATE INDEX and ANALYZE
+/// overwrite those in place, which leaves no transaction id.
+unsafe fn add_updates_in_place(ddl_locks: &[HeldLock], changes: &mut ChangesByKey) -> Vec<UpdateInPlace> {
+    let (catalog, mut updates) = (Catalog::open(catalog::CLASS, pg_sys::AccessShareLock), Vec::new());
     for oid in ddl_locks.iter().filter_map(HeldLock::get_relation_oid).filter(|&oid| oid >= FIRST_USER_OID) {
         if let Some(tuple) = catalog::find_cached_row(pg_sys::SysCacheIdentifier::RELOID, oid.into())
             && local_objects::is_permanent_user_relation(tuple)
         {
             let (key, change) = encode_change(&catalog, tuple, false);
-            changes.entry(key).or_insert(change);
+            changes.entry(key).or_insert_with(|| {
+                updates.push(UpdateInPlace::from_class(get_form(tuple)));
+                change
+            });
         }
     }
+    updates
 }

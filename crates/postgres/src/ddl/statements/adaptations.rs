@@ -101,8 +101,7 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     if capture::may_have_changes() && pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE == 0 {
         peers::acquire_locks(&dependencies::list_locks());
     }
-    remote_dependents::record_owner_changes(statement);
-    remote_dependents::check_recorded_changes();
+    remote_dependents::check_recorded_changes(statement);
     adapt_reshaped_relations();
     if (*statement).type_ == NodeTag::T_AlterTableStmt {
         index_changes::rebuild_outdated_indexes(&*statement.cast());

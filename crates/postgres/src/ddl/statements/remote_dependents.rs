@@ -1,14 +1,14 @@
 //! Has the other nodes check their temporary objects against what a statement changes (`apply::temporary_dependents`).
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 
 use pgrx::pg_sys::{self, DropBehavior, Node, NodeTag, SubTransactionId};
 
 use super::adaptations::find_shared_relation;
-use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
+use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange, StatementChanges};
 use crate::ddl::apply::temporary_owners::OwnerChange;
 use crate::ddl::catalog::constraints::{CONSTRAINT, find_constraint};
+use crate::ddl::catalog::{OpenRelation, get_form, scan_catalog};
 use crate::ddl::peers::PeerRequest;
 use crate::ddl::{locks, peers};
 use crate::ffi::iter_pointers;
@@ -18,15 +18,11 @@ use crate::settings;
 /// The changes of the running statement that no other node has checked yet.
 pub(super) static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, ObjectChange)>>> =
     BackendLocal::new(RefCell::new(Vec::new()));
-/// The subtransaction of each request that the transaction has sent and not rolled back.
-static REQUESTS: BackendLocal<RefCell<Vec<SubTransactionId>>> = BackendLocal::new(RefCell::new(Vec::new()));
-/// The objects that those requests drop without CASCADE, each with its subtransaction.
-static RESTRICTED_DROPS: BackendLocal<RefCell<Vec<(SubTransactionId, CatalogObject)>>> =
+/// The requests that the transaction has sent and not rolled back, each with its subtransaction.
+static REQUESTS: BackendLocal<RefCell<Vec<(SubTransactionId, StatementChanges)>>> =
     BackendLocal::new(RefCell::new(Vec::new()));
 /// Whether other nodes still hold the locks of a request that was rolled back.
 static HAS_ROLLED_BACK_REQUEST: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// The subtransaction of each DROP OWNED and REASSIGN OWNED, which other nodes apply when the transaction commits.
-static OWNER_CHANGES: BackendLocal<RefCell<Vec<SubTransactionId>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 /// Returns how `statement` drops objects. For the commands of ALTER TABLE, see `assign_drop_behaviors`.
 pub unsafe fn classify_drops(statement: *mut Node) -> ObjectChange {
@@ -83,7 +79,7 @@ pub unsafe fn assign_drop_behaviors(mut targets: &[(CatalogObject, ObjectChange)
 }
 
 /// Must run after `statement`.
-pub unsafe fn record_owner_changes(statement: *mut Node) {
+unsafe fn build_owner_change(statement: *mut Node) -> Option<OwnerChange> {
     let (roles, new_owner, behavior) = match (*statement).type_ {
         NodeTag::T_DropOwnedStmt => {
             let drop = &*statement.cast::<pg_sys::DropOwnedStmt>();
@@ -91,33 +87,42 @@ pub unsafe fn record_owner_changes(statement: *mut Node) {
         }
         NodeTag::T_ReassignOwnedStmt => {
             let reassign = &*statement.cast::<pg_sys::ReassignOwnedStmt>();
-            (
-                reassign.roles,
-                Some(pg_sys::get_rolespec_oid(reassign.newrole, false).into()),
-                DropBehavior::DROP_RESTRICT,
-            )
+            let new_owner = pg_sys::get_rolespec_oid(reassign.newrole, false);
+            // PostgreSQL has excluded a DROP ROLE only if an object of this node has changed its owner.
+            pg_sys::shdepLockAndCheckObject(pg_sys::AuthIdRelationId, new_owner);
+            (reassign.roles, Some(new_owner.into()), DropBehavior::DROP_RESTRICT)
         }
-        _ => return,
+        _ => return None,
     };
-    OWNER_CHANGES.borrow_mut().push(pg_sys::GetCurrentSubTransactionId());
-    for role in iter_pointers(roles).map(|role| pg_sys::get_rolespec_oid(role, false)) {
-        let change = ObjectChange::ChangeOwned(OwnerChange { user: pg_sys::GetUserId().into(), new_owner, behavior });
-        // It comes first, because the temporary objects that it drops do not restrict the statement's other drops.
-        UNCHECKED_CHANGES.borrow_mut().insert(0, (CatalogObject::new(pg_sys::AuthIdRelationId, role), change));
-    }
+    let roles = iter_pointers(roles).map(|role| pg_sys::get_rolespec_oid(role, false).into()).collect();
+    let (user, inherited_roles) = match pg_sys::superuser() {
+        true => (pg_sys::BOOTSTRAP_SUPERUSERID, Vec::new()),
+        false => (pg_sys::GetUserId().into(), list_inherited_roles(pg_sys::GetUserId())),
+    };
+    Some(OwnerChange { roles, new_owner, behavior, user, inherited_roles })
 }
 
+unsafe fn list_inherited_roles(user: pg_sys::Oid) -> Vec<u32> {
+    let roles = OpenRelation::open(pg_sys::AuthIdRelationId, pg_sys::AccessShareLock);
+    let rows = scan_catalog(&roles, pg_sys::Oid::INVALID, &mut []).into_iter();
+    rows.map(|row| get_form::<pg_sys::FormData_pg_authid>(row).oid)
+        .filter(|&role| role != user && pg_sys::has_privs_of_role(user, role))
+        .map(Into::into)
+        .collect()
+}
+
+/// Returns whether the transaction has run DROP OWNED or REASSIGN OWNED, which other nodes apply when it commits.
 #[inline]
 pub fn has_owner_changes() -> bool {
-    !OWNER_CHANGES.borrow().is_empty()
+    REQUESTS.borrow().iter().any(|(_, changes)| changes.owner_change.is_some())
 }
 
 pub fn get_request_count() -> usize {
     REQUESTS.borrow().len()
 }
 
-pub fn list_restricted_drops() -> BTreeSet<CatalogObject> {
-    RESTRICTED_DROPS.borrow().iter().map(|&(_, object)| object).collect()
+pub fn list_statements() -> Vec<StatementChanges> {
+    REQUESTS.borrow().iter().map(|(_, changes)| changes.clone()).collect()
 }
 
 /// Must run while `object` still has its rows in `pg_depend`.
@@ -144,23 +149,18 @@ pub fn take_rollback_flag() -> bool {
 
 /// The subtransactions inside `subtransaction` have higher ids.
 pub fn roll_back_changes(subtransaction: SubTransactionId) {
-    if REQUESTS.borrow_mut().extract_if(.., |id| *id >= subtransaction).count() > 0 {
+    if REQUESTS.borrow_mut().extract_if(.., |(id, _)| *id >= subtransaction).count() > 0 {
         HAS_ROLLED_BACK_REQUEST.set(true);
     }
-    OWNER_CHANGES.borrow_mut().retain(|&id| id < subtransaction);
-    RESTRICTED_DROPS.borrow_mut().retain(|&(id, _)| id < subtransaction);
 }
 
-/// Must run once all nodes hold the statement's locks, which keep new dependent objects from being created.
-pub unsafe fn check_recorded_changes() {
-    let changes = UNCHECKED_CHANGES.take();
-    if !changes.is_empty() {
+/// Must run after `statement`, once all nodes hold its locks, which keep new dependent objects from being created.
+pub unsafe fn check_recorded_changes(statement: *mut Node) {
+    let changes = StatementChanges { objects: UNCHECKED_CHANGES.take(), owner_change: build_owner_change(statement) };
+    if !changes.objects.is_empty() || changes.owner_change.is_some() {
         crate::ddl::release::register_callback();
         let request_index = get_request_count();
-        let subtransaction = pg_sys::GetCurrentSubTransactionId();
-        REQUESTS.borrow_mut().push(subtransaction);
-        let drops = changes.iter().filter(|(_, change)| matches!(change, ObjectChange::DropRestrict));
-        RESTRICTED_DROPS.borrow_mut().extend(drops.map(|&(object, _)| (subtransaction, object)));
+        REQUESTS.borrow_mut().push((pg_sys::GetCurrentSubTransactionId(), changes.clone()));
         peers::run_locking_request(
             &PeerRequest::CheckTemporaryDependents { changes, request_index },
             settings::get_lock_timeout(),

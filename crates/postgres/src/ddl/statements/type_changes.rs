@@ -11,7 +11,8 @@ use waterline_types::ColumnType;
 
 use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
-use crate::ddl::apply::temporary_children::{is_temporary, reject_temporary_table};
+use crate::ddl::apply::temporary_children::is_temporary;
+use crate::ddl::apply::temporary_sessions::reject_temporary_table;
 use crate::ddl::catalog::{self, Catalog, OpenRelation, get_form, scan_catalog, to_string};
 use crate::ddl::locks::dependencies::list_nested_types;
 use crate::error::{Report, raise_unsupported};
