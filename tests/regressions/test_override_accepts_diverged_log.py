@@ -4,7 +4,7 @@ import pytest
 
 from harness import ENGINES, Cluster, CommandError, wait_until
 from harness.network import create_network
-from regressions.test_override_misses_late_fold import kill_leader_with_unreplicated_commits
+from harness.overrides import kill_leader_with_unreplicated_commits
 
 SCHEMA = "CREATE TABLE refunds (id int PRIMARY KEY, order_id int UNIQUE)"
 

@@ -3,33 +3,13 @@
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
-from itertools import product
 
 from harness import ENGINES, Cluster, CommandError, wait_until
-from harness.network import Network, create_network
+from harness.network import create_network
+from harness.overrides import DUPLICATE_COUNT_QUERY, ORDER_COUNT, kill_leader_with_unreplicated_commits
 
 SETTINGS = {"settings.fold_interval_ms": 3_600_000}
-ORDER_COUNT = 100
 MANIFEST_PUTS = {"methods": ["PUT"], "key_contains": "manifest/"}
-QUERY = "SELECT count(*) - count(DISTINCT order_id + 0) FROM refunds"
-
-
-def kill_leader_with_unreplicated_commits(
-    cluster: Cluster, network: Network, leader: str, commit_count: int = ORDER_COUNT
-) -> None:
-    with ExitStack() as stack:
-        connections = [stack.enter_context(closing(cluster.connect_postgres())) for _ in range(commit_count)]
-        for order_id, connection in enumerate(connections):
-            connection.execute(f"BEGIN; INSERT INTO refunds VALUES ({order_id}, {order_id})".encode())
-            connection.execute("TABLE refunds")
-        followers = [name for name in cluster.get_node_names("log") if name != leader]
-        # If an election precedes the kill, compute-0 must not send its commits again to the new leader.
-        network.set_blocked_links(product([leader, "compute-0"], followers))
-        for connection in connections:
-            connection.pgconn.send_query(b"COMMIT")
-        time.sleep(0.3)
-        cluster.kill_node("compute-0", leader)
 
 
 def count_manifest_objects(cluster: Cluster) -> int:
@@ -68,7 +48,7 @@ def check_override(cluster: Cluster, put_delay_ms: int) -> None:
             assert "is fenced" in str(error)
             return
         cluster.tier()
-        duplicate_counts = {engine: cluster.query(QUERY, engine, 1)[0][0] for engine in ENGINES}
+        duplicate_counts = {engine: cluster.query(DUPLICATE_COUNT_QUERY, engine, 1)[0][0] for engine in ENGINES}
         assert duplicate_counts == dict.fromkeys(ENGINES, 0)
 
 

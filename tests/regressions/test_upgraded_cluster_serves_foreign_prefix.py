@@ -1,23 +1,12 @@
 """An upgraded cluster refuses the prefix of another cluster that has not been upgraded yet."""
 
-import os
 import shutil
 from contextlib import suppress
-from pathlib import Path
 
 import psycopg
-import pytest
 
 from harness import ENGINES, Cluster, CommandError, wait_until
-from harness.paths import WATERLINE_BINARY
-from upgrade.archive import extract_archive
-
-FORMAT_2_BINARY = os.environ.get("WATERLINE_FORMAT_2_BINARY", "")
-needs_earlier_build = pytest.mark.skipif(not FORMAT_2_BINARY, reason="WATERLINE_FORMAT_2_BINARY is not set")
-
-
-class EarlierCluster(Cluster):
-    binary = Path(FORMAT_2_BINARY)
+from upgrade.archive import extract_archive, extract_stopped_cluster
 
 
 def check_prefix_is_refused(is_other_cluster_upgraded: bool) -> None:
@@ -55,21 +44,11 @@ def test_log_disk_of_the_other_cluster_is_refused_after_the_upgrade():
         wait_until(lambda: "must match the bucket: its log" in str(cluster.get_node_status("log-2")), "the refusal")
 
 
-def check_orders_survive(directory: Path, is_staging_upgraded: bool) -> None:
-    with EarlierCluster.create(directory / "a") as production, EarlierCluster.create(directory / "b") as staging:
-        for cluster in (production, staging):
-            cluster.query("CREATE TABLE orders (id int PRIMARY KEY, total int)")
-        # Staging has more manifests than production, and a lower LSN.
-        for order_id in range(25):
-            staging.query(f"INSERT INTO orders VALUES ({order_id}, 1000)")
-            staging.tier()
-        with production.connect_postgres() as connection:
-            for order_id in range(1000, 1500):
-                connection.execute("INSERT INTO orders VALUES (%s, 1)", [order_id])
+def check_orders_survive(is_staging_upgraded: bool) -> None:
+    # Staging has more manifests than production, and a lower LSN.
+    with extract_stopped_cluster(2, "-production") as production, extract_stopped_cluster(2, "-staging") as staging:
+        staging.restart_node("object-store")
         for cluster in [production, staging] if is_staging_upgraded else [production]:
-            cluster.tier()
-            cluster.stop()
-            cluster.binary = WATERLINE_BINARY
             cluster.start()
             cluster.tier()
 
@@ -86,11 +65,9 @@ def check_orders_survive(directory: Path, is_staging_upgraded: bool) -> None:
         assert all(rows == [(500, 500)] for rows in results), results
 
 
-@needs_earlier_build
-def test_bucket_of_an_earlier_format_is_not_served(tmp_path):
-    check_orders_survive(tmp_path, is_staging_upgraded=False)
+def test_bucket_of_an_earlier_format_is_not_served():
+    check_orders_survive(is_staging_upgraded=False)
 
 
-@needs_earlier_build
-def test_bucket_of_an_upgraded_cluster_control(tmp_path):
-    check_orders_survive(tmp_path, is_staging_upgraded=True)
+def test_bucket_of_an_upgraded_cluster_control():
+    check_orders_survive(is_staging_upgraded=True)

@@ -6,7 +6,6 @@ SUFFIX is `interrupted-ddl`, which adds indexes on a concatenation, or `pinned-d
 """
 
 import sys
-import tarfile
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +15,7 @@ import psycopg
 import pytest
 
 from harness import Cluster
-from upgrade.history import get_archive_path
+from upgrade.archive import pack_cluster
 
 
 def interrupt_detach(cluster: Cluster) -> None:
@@ -84,9 +83,7 @@ def write_archive(suffix: str) -> None:
     with tempfile.TemporaryDirectory() as name:
         with Cluster.create(Path(name)) as cluster:
             populate_cluster(cluster)
-        with tarfile.open(get_archive_path(2, f"-{suffix}"), "w:xz") as archive:
-            for entry in ["cluster.toml", *cluster.get_node_names("log", "pageserver", "object-store")]:
-                archive.add(cluster.directory / entry, entry)
+        pack_cluster(cluster, 2, f"-{suffix}")
 
 
 if __name__ == "__main__":
