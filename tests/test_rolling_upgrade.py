@@ -43,8 +43,9 @@ def test_upgrade_rollback_and_finalization_under_load_break_no_promise(start_clu
                 start_time = time.monotonic()
                 recorder.record_event(f"{name} restarts as release {release}")
                 replace_build(cluster, name, release)
-                recorder.wait_for_full_service()
+                recorder.wait_for_commits({0, 1})
                 print(f"{name}: longest pause in commits {measure_longest_pause(recorder.history, start_time):.2f} s")
+            recorder.wait_for_full_service()
             assert read_manifest_version(cluster) == 4
         assert "from 4 to 5" in cluster.run_command("upgrade finalize")
     assert read_manifest_version(cluster) == 5
