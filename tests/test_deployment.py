@@ -193,7 +193,7 @@ def test_example_alerts_use_only_exported_metrics(deployment):
 
 def test_check_warns_of_placeholders_zones_and_uncertified_hosts(tmp_path):
     path = tmp_path / "cluster.toml"
-    create_config(path, "--endpoint", "http://s3.example.com", "--bucket", "orders")
+    create_config(path, "--endpoint", "http://s3.example.com", "--allow-http", "--bucket", "orders")
     path.write_text(path.read_text().replace(f'zone = "{HOSTS[1]}"', f'zone = "{HOSTS[0]}"').replace(HOSTS[2], "db3"))
     output = run_process(WATERLINE_BINARY, "config", "check", "--config", path)
     for text in ("not valid for db3", "read_only still holds a placeholder", "unencrypted", "has 2 of 3 log nodes"):

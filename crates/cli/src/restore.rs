@@ -163,6 +163,9 @@ fn load_source_config(path: &Path) -> Result<ObjectStoreConfig> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let config: SourceConfig =
         parse_toml(&text).with_context(|| format!("invalid [object_store] section in {}", path.display()))?;
+    if let Err(message) = config.object_store.check_url(&config.object_store.endpoint) {
+        anyhow::bail!("object_store.endpoint in {}: {message}", path.display());
+    }
     let ca_certificate = config.object_store.ca_certificate.as_ref().map(|file| path.with_file_name("").join(file));
     Ok(ObjectStoreConfig { ca_certificate, ..config.object_store })
 }

@@ -4,12 +4,14 @@ pub mod certificates;
 pub mod machine;
 mod review;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use toml::{Table, toml};
-use waterline_protocol::{ClusterConfig, Role};
+use waterline_protocol::{ClusterConfig, NodeContext, Role};
 
 use crate::config_file::{create_base_config, get_node_name, write_private_file};
 
@@ -58,6 +60,9 @@ pub struct CreateArguments {
     /// The URL of the S3 service
     #[arg(long, value_name = "URL", required_unless_present = "object_store_host", requires = "bucket")]
     endpoint: Option<String>,
+    /// Accept an http:// endpoint on another machine, to which every row travels unencrypted
+    #[arg(long, requires = "endpoint")]
+    allow_http: bool,
     /// Instead of an S3 service, run the built-in one on this machine. It is not replicated, so it suits trials only
     #[arg(long, value_name = "HOST", conflicts_with = "endpoint")]
     object_store_host: Option<String>,
@@ -70,8 +75,12 @@ pub struct CreateArguments {
 pub fn run_config_command(command: ConfigCommand) -> Result<()> {
     match command {
         ConfigCommand::Create(arguments) => create_config(&arguments),
-        ConfigCommand::Check(config) => {
-            let config = ClusterConfig::load(&config.path)?;
+        ConfigCommand::Check(ConfigPath { path }) => {
+            let config = Arc::new(ClusterConfig::load(&path)?);
+            config
+                .check_symbolic_links()
+                .and_then(|()| crate::block_on(check_compute_nodes(&config)))
+                .with_context(|| format!("invalid configuration in {}", path.display()))?;
             for node in &config.nodes {
                 println!(
                     "{}: {} at {}, with {} of disk and {} of memory",
@@ -83,6 +92,18 @@ pub fn run_config_command(command: ConfigCommand) -> Result<()> {
         }
         ConfigCommand::Certificates(config) => certificates::write_certificates(&ClusterConfig::load(&config.path)?),
     }
+}
+
+async fn check_compute_nodes(config: &Arc<ClusterConfig>) -> Result<()> {
+    let mut checked_settings = BTreeSet::new();
+    for (index, node) in config.nodes.iter().enumerate() {
+        if !node.postgres_settings.is_empty() && checked_settings.insert(&node.postgres_settings) {
+            let result =
+                waterline_compute::check_postgres_settings(NodeContext::new(config.clone(), node.clone())).await;
+            result.with_context(|| format!("node[{index}].postgres_settings"))?;
+        }
+    }
+    Ok(())
 }
 
 fn create_config(arguments: &CreateArguments) -> Result<()> {
@@ -97,6 +118,9 @@ fn create_config(arguments: &CreateArguments) -> Result<()> {
         if let Some(value) = value {
             store[key] = value.as_str().into();
         }
+    }
+    if arguments.allow_http {
+        store.as_table_mut().expect("a section").insert("allow_http".into(), true.into());
     }
     if let Some(host) = &arguments.object_store_host {
         store["endpoint"] = format!("https://{}", format_address(host, OBJECT_STORE_PORT)).into();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use waterline_protocol::config::is_loopback_host;
+use waterline_protocol::config::is_remote_http_url;
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, Role};
 
@@ -19,8 +19,7 @@ pub fn list_warnings(config: &ClusterConfig) -> Vec<String> {
             warnings.push(format!("object_store.{name} still holds a placeholder; enter an access key of the bucket"));
         }
     }
-    let url = reqwest::Url::parse(&store.endpoint).ok().filter(|url| url.scheme() == "http");
-    if url.is_some_and(|url| url.host_str().is_some_and(|host| !is_loopback_host(host.trim_matches(['[', ']'])))) {
+    if is_remote_http_url(&store.endpoint) {
         warnings.push("object_store.endpoint uses http://, so every row crosses the network unencrypted".into());
     }
     warnings.extend(review_zones(config));

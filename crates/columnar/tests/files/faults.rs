@@ -135,6 +135,7 @@ fn open_endpoint(endpoint: std::net::SocketAddr) -> Arc<dyn ObjectStore> {
     let config = ObjectStoreConfig {
         ca_certificate: None,
         endpoint: format!("http://{endpoint}"),
+        allow_http: false,
         region: "local".to_owned(),
         bucket: "bucket".to_owned(),
         prefix: String::new(),

@@ -8,6 +8,7 @@ mod connection_settings;
 mod installation;
 mod private_view;
 mod settings;
+mod settings_check;
 
 use std::cell::Cell;
 use std::fs::{File, TryLockError};
@@ -28,6 +29,7 @@ use account::Account;
 use connection_settings::ConnectionSettings;
 pub use installation::Installation;
 use settings::quote_literal;
+pub use settings_check::check_postgres_settings;
 
 /// Puts a backend's heap in transparent huge pages. A backend wakes with a cold TLB and cold page tables, so this saves
 /// a tenth of its CPU time for about 2 MiB of memory (`journal/backend-cpu.md`).

@@ -6,7 +6,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::Secret;
+use super::{Secret, is_loopback_host, split_address};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -14,6 +14,9 @@ pub struct ObjectStoreConfig {
     /// The URL of an S3 endpoint.
     #[serde(deserialize_with = "deserialize_endpoint")]
     pub endpoint: String,
+    /// Permits `http://` beyond loopback, for `endpoint` and `analytics.sts_endpoint`.
+    #[serde(default)]
+    pub allow_http: bool,
     pub region: String,
     pub bucket: String,
     /// Prepended to every object name.
@@ -25,6 +28,29 @@ pub struct ObjectStoreConfig {
     /// The key from which the catalog derives the temporary credentials of analytics engines. It must be
     /// permanent: AWS limits a session that is derived from another session to one hour.
     pub read_only: Option<AccessKey>,
+}
+
+impl ObjectStoreConfig {
+    /// Fails with the reason why `url` is not acceptable as an endpoint of this store.
+    pub fn check_url(&self, url: &str) -> Result<(), &'static str> {
+        if !url.starts_with("https://") && !url.starts_with("http://") {
+            Err("expected a URL that starts with https:// or http://")
+        } else if url.contains(char::is_whitespace) {
+            Err("contains whitespace")
+        } else if is_remote_http_url(url) && !self.allow_http {
+            Err("http:// to another machine is unencrypted; use https://, or set object_store.allow_http = true")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Returns whether requests to `url` may cross a network unencrypted.
+pub fn is_remote_http_url(url: &str) -> bool {
+    let url = url.trim().to_ascii_lowercase();
+    let Some(rest) = url.strip_prefix("http://") else { return false };
+    let authority = rest.split('/').next().unwrap_or_default();
+    !is_loopback_host(split_address(authority).map_or(authority.trim_matches(['[', ']']), |(host, _)| host))
 }
 
 /// Removes `user:password@`, which S3's signatures do not use, but which errors and engines would get with the URL.

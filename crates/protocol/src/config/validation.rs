@@ -1,6 +1,7 @@
 //! Reports a mistake in the configuration with its key and line, and without the line's text, which may hold a secret.
 
 use std::collections::HashSet;
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Result, anyhow};
 use bytesize::ByteSize;
@@ -16,9 +17,9 @@ const MIN_BUDGET: ByteSize = ByteSize::mib(1);
 /// A key's path, such as `node[2].address`, and what is wrong with its value.
 type Mistake = (String, String);
 
-pub fn parse_config(text: &str) -> Result<ClusterConfig> {
+pub fn parse_config(text: &str, directory: &Path) -> Result<ClusterConfig> {
     let config = parse_toml(text)?;
-    check_config(&config).map_err(|(path, message)| {
+    check_config(&config, directory).map_err(|(path, message)| {
         // An absent key is reported at its table.
         let enclosing_keys = list_keys(text).into_iter().filter(|key| path.starts_with(&key.format_path()));
         let line = enclosing_keys.max_by_key(|key| key.format_path().len()).map_or(1, |key| key.line);
@@ -27,20 +28,24 @@ pub fn parse_config(text: &str) -> Result<ClusterConfig> {
     Ok(config)
 }
 
+impl ClusterConfig {
+    /// Fails if this machine's symbolic links make two data directories overlap. Loading a file omits this check, so
+    /// that a wrong link fails only the node that finds its directory locked.
+    pub fn check_symbolic_links(&self) -> Result<()> {
+        let resolve_path = |path: &Path| normalize_path(path, |prefix| prefix.canonicalize().unwrap_or(prefix));
+        check_data_directories(&self.nodes, resolve_path).map_err(|(path, message)| anyhow!("{path}: {message}"))
+    }
+}
+
 fn require(condition: bool, path: &str, message: impl ToString) -> Result<(), Mistake> {
     if condition { Ok(()) } else { Err((path.to_owned(), message.to_string())) }
 }
 
-fn check_config(config: &ClusterConfig) -> Result<(), Mistake> {
+fn check_config(config: &ClusterConfig, directory: &Path) -> Result<(), Mistake> {
     check_credentials(config)?;
     check_access_keys(config)?;
-    let (store, settings) = (&config.object_store, &config.settings);
-    let is_url = store.endpoint.starts_with("https://") || store.endpoint.starts_with("http://");
-    require(is_url, "object_store.endpoint", "expected a URL that starts with https:// or http://")?;
-    let is_bucket_name = !store.bucket.is_empty() && !store.bucket.contains('/');
-    require(is_bucket_name, "object_store.bucket", "expected a bucket name; a path belongs in object_store.prefix")?;
-    let has_policy_syntax = store.prefix.contains(['*', '?', '$']);
-    require(!has_policy_syntax, "object_store.prefix", "*, ? and $ are special in access policies")?;
+    check_object_store(config)?;
+    let settings = &config.settings;
     require(
         config.analytics.credential_vending != CredentialVending::Sts
             || settings.max_scan_seconds <= MAX_SCAN_SECONDS_WITH_STS,
@@ -60,10 +65,26 @@ fn check_config(config: &ClusterConfig) -> Result<(), Mistake> {
         check_node(config, node, &config.nodes[..index])
             .map_err(|(key, message)| (format!("node[{index}].{key}"), message))?;
     }
+    check_data_directories(&config.nodes, |path| normalize_path(&directory.join(path), |prefix| prefix))?;
     for role in [Role::Log, Role::Pageserver, Role::Transcoder, Role::Metadata] {
         require(config.iter_nodes(role).next().is_some(), "node", format!("no node has the role \"{role}\""))?;
     }
     Ok(())
+}
+
+fn check_object_store(config: &ClusterConfig) -> Result<(), Mistake> {
+    let store = &config.object_store;
+    let sts_endpoint = config.analytics.sts_endpoint.as_ref().map(|url| ("analytics.sts_endpoint", url));
+    for (path, url) in [("object_store.endpoint", &store.endpoint)].into_iter().chain(sts_endpoint) {
+        store.check_url(url).or_else(|message| require(false, path, message))?;
+    }
+    let is_bucket_name = !store.bucket.is_empty() && !store.bucket.contains('/');
+    require(is_bucket_name, "object_store.bucket", "expected a bucket name; a path belongs in object_store.prefix")?;
+    require(!store.region.is_empty(), "object_store.region", "is empty; a store without regions takes \"us-east-1\"")?;
+    for (path, name) in [("object_store.bucket", &store.bucket), ("object_store.region", &store.region)] {
+        require(!name.contains(char::is_whitespace), path, "contains whitespace")?;
+    }
+    require(!store.prefix.contains(['*', '?', '$']), "object_store.prefix", "*, ? and $ are special in access policies")
 }
 
 fn check_credentials(config: &ClusterConfig) -> Result<(), Mistake> {
@@ -142,10 +163,33 @@ fn check_node(config: &ClusterConfig, node: &NodeConfig, earlier_nodes: &[NodeCo
         require(config.tls.is_some() || is_loopback_host(host), key, tls_message)?;
         require(key == "listen_address" || used_addresses.insert(address), key, format!("{address} is used twice"))?;
     }
-    for other in earlier_nodes.iter().filter(|other| other.get_host() == node.get_host()) {
-        let (path, other_path) = (&node.data_directory, &other.data_directory);
-        let is_separate = !path.starts_with(other_path) && !other_path.starts_with(path);
-        require(is_separate, "data_directory", format!("overlaps the data directory of {}", other.name))?;
+    Ok(())
+}
+
+fn check_data_directories(nodes: &[NodeConfig], resolve_path: impl Fn(&Path) -> PathBuf) -> Result<(), Mistake> {
+    let get_machine = |node: &NodeConfig| (!is_loopback_host(node.get_host())).then(|| node.get_host().to_lowercase());
+    let locations: Vec<_> = nodes.iter().map(|node| (get_machine(node), resolve_path(&node.data_directory))).collect();
+    for (index, (machine, path)) in locations.iter().enumerate() {
+        let overlap_index = locations[..index].iter().position(|(other_machine, other_path)| {
+            machine == other_machine && (path.starts_with(other_path) || other_path.starts_with(path))
+        });
+        if let Some(other) = overlap_index.map(|other_index| &nodes[other_index].name) {
+            return Err((format!("node[{index}].data_directory"), format!("overlaps the data directory of {other}")));
+        }
     }
     Ok(())
+}
+
+/// Removes `.` and `..` from a path that need not exist, and passes each of its prefixes through `resolve_prefix`.
+fn normalize_path(path: &Path, resolve_prefix: fn(PathBuf) -> PathBuf) -> PathBuf {
+    let mut resolved_path = PathBuf::new();
+    for component in path.components() {
+        match component {
+            Component::CurDir => {}
+            Component::ParentDir => _ = resolved_path.pop(),
+            _ => resolved_path.push(component),
+        }
+        resolved_path = resolve_prefix(resolved_path);
+    }
+    resolved_path
 }
