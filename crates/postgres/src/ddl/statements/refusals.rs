@@ -94,6 +94,7 @@ fn check_extension(name: &str) {
         | "pgrowlocks" | "pgstattuple" => "It reads heap and btree pages, which stored tables do not have.",
         // It calls the C function `nextval`, which counts in this node's copy of the sequence.
         "autoinc" => "It would repeat the values of a sequence. Use an identity column.",
+        "pg_walinspect" => "It reads a compute node's WAL, which has no stored rows.",
         "tcn" => refuse_notifications(),
         _ => return,
     };
