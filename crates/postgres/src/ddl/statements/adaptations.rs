@@ -107,6 +107,7 @@ pub unsafe fn finish_statement(statement: *mut Node) {
         index_changes::rebuild_outdated_indexes(&*statement.cast());
         partitions::rewrite_attached_tables(&*statement.cast());
     }
+    super::dropped_keys::rewrite_unkeyed_tables();
 }
 
 unsafe fn get_wait_policy(statement: *mut Node) -> WaitPolicy {

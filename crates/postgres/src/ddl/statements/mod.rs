@@ -6,6 +6,7 @@ pub mod concurrent_queues;
 mod database_drop;
 mod database_names;
 pub mod databases;
+mod dropped_keys;
 pub mod event_triggers;
 mod index_changes;
 pub mod partitions;
@@ -23,6 +24,7 @@ use std::ffi::{c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
+use self::dropped_keys::UNKEYED_TABLES;
 use self::remote_dependents::UNCHECKED_CHANGES;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
 use crate::ddl::catalog::object_ids;
@@ -98,11 +100,16 @@ impl Drop for RunningStatement {
 struct EnclosingChanges {
     reshaped_count: usize,
     unchecked_changes: Vec<(CatalogObject, ObjectChange)>,
+    unkeyed_tables: Vec<(Oid, waterline_types::TableId)>,
 }
 
 impl EnclosingChanges {
     fn take_changes() -> Self {
-        Self { reshaped_count: type_changes::begin_statement(), unchecked_changes: UNCHECKED_CHANGES.take() }
+        Self {
+            reshaped_count: type_changes::begin_statement(),
+            unchecked_changes: UNCHECKED_CHANGES.take(),
+            unkeyed_tables: UNKEYED_TABLES.take(),
+        }
     }
 }
 
@@ -110,6 +117,7 @@ impl Drop for EnclosingChanges {
     fn drop(&mut self) {
         type_changes::end_statement(self.reshaped_count);
         UNCHECKED_CHANGES.replace(std::mem::take(&mut self.unchecked_changes));
+        UNKEYED_TABLES.replace(std::mem::take(&mut self.unkeyed_tables));
     }
 }
 
@@ -263,6 +271,9 @@ unsafe extern "C-unwind" fn observe_object_access(
             object_ids::renew_lease().or_raise();
         }
         OAT_POST_CREATE | OAT_DROP if is_column_definition => type_changes::record_reshaped_relation(object),
+        OAT_DROP if catalog == pg_sys::RelationRelationId && is_running_ddl() => {
+            dropped_keys::record_dropped_relation(object)
+        }
         OAT_POST_ALTER if is_column_definition && type_changes::has_new_type(object, column as i16) => {
             remote_dependents::record_change(address, ObjectChange::AlterColumnType);
             type_changes::record_reshaped_relation(object);
