@@ -16,14 +16,23 @@ pub const LOGIN_CATALOG_TAG: u8 = b'w';
 pub const SOCKET_FILE: &str = "sessions.sock";
 /// Above Linux's `PID_MAX_LIMIT`, so that a session number is never a process id.
 pub const FIRST_SESSION_NUMBER: i32 = 10_000_000;
+/// A startup packet names this role if the session's own was dropped or renamed. It always exists, and has no privilege on any object.
+pub const PLACEHOLDER_ROLE: &[u8] = b"pg_use_reserved_connections";
 
 #[derive(Serialize, Deserialize)]
 pub enum BackendRequest {
     /// Sends the [`LoginCatalog`] once it includes `schema_lsn`, and exits.
     ReadLoginCatalog { schema_lsn: Lsn },
     /// Serves clients that the gateway has authenticated: only `client`, if it is given. Fails if the names in the
-    /// startup packet no longer have these OIDs.
-    Serve { role_oid: u32, database_oid: u32, scram_keys: ScramKeys, is_login: bool, client: Option<ClientIdentity> },
+    /// startup packet no longer have these OIDs. `role_name` is the one that the client logged in with.
+    Serve {
+        role_oid: u32,
+        role_name: Bytes,
+        database_oid: u32,
+        scram_keys: ScramKeys,
+        is_login: bool,
+        client: Option<ClientIdentity>,
+    },
 }
 
 /// What `use_scram_passthrough` of dblink and postgres_fdw logs in with.

@@ -8,7 +8,9 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
-use waterline_client::sessions::{BackendRequest, ClientIdentity, LOGIN_CATALOG_TAG, LoginCatalog, REQUEST_PARAMETER};
+use waterline_client::sessions::{
+    BackendRequest, ClientIdentity, LOGIN_CATALOG_TAG, LoginCatalog, PLACEHOLDER_ROLE, REQUEST_PARAMETER,
+};
 use waterline_types::Lsn;
 
 use super::startup::{CANCEL_REQUEST_CODE, PEER_ROLE, PROTOCOL_3_0, TLS_REQUEST_CODE};
@@ -41,26 +43,33 @@ impl Frontend {
     /// Starts a backend for any client with `startup`. The error is an ErrorResponse message.
     /// Only with `is_login` does PostgreSQL check that the role may connect, and fire login event triggers.
     pub async fn start_backend(&self, startup: &Startup, is_login: bool) -> Result<StartedBackend, Bytes> {
-        let result = self.start_backend_for(startup, is_login, None).await;
+        let result = self.start_backend_as(&startup.user, startup, is_login, None).await;
         let is_unknown_role =
             |error: &Bytes| wire::get_error_field(&error[wire::HEADER_BYTES..], b'C') == Some(b"28000");
         if is_login || !result.as_ref().is_err_and(is_unknown_role) {
             return result;
         }
-        let catalog = self.fetch_session_catalog().await?;
-        let Some(renamed_role) = catalog.roles.iter().find(|role| role.oid == startup.role_oid) else { return result };
-        self.start_backend_for(&Startup { user: renamed_role.name.clone(), ..startup.clone() }, false, None).await
+        self.start_backend_as(PLACEHOLDER_ROLE, startup, false, None).await
     }
 
-    pub(super) async fn start_backend_for(
+    /// `user` is the role that PostgreSQL looks up.
+    pub(super) async fn start_backend_as(
         &self,
+        user: &[u8],
         startup: &Startup,
         is_login: bool,
         client: Option<ClientIdentity>,
     ) -> Result<StartedBackend, Bytes> {
         let Startup { role_oid, database_oid, scram_keys, .. } = *startup;
-        let request = BackendRequest::Serve { role_oid, database_oid, scram_keys, is_login, client };
-        let names = [(&b"user"[..], &startup.user[..]), (b"database", &startup.database)];
+        let request = BackendRequest::Serve {
+            role_oid,
+            role_name: startup.user.clone(),
+            database_oid,
+            scram_keys,
+            is_login,
+            client,
+        };
+        let names = [(&b"user"[..], user), (b"database", &startup.database)];
         let parameters = startup.parameters.iter().map(|(name, value)| (&name[..], &value[..]));
         let packet = build_startup_packet(&request, names.into_iter().chain(parameters));
         let mut socket = self.send_packet(&packet).await.map_err(convert_error)?;

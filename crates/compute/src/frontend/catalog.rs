@@ -17,8 +17,6 @@ use super::wire::ErrorResponse;
 
 /// A login is refused after this long without a read position, which outlasts an election.
 const LOGIN_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
-/// After this long a session that has logged in uses the node's own catalog.
-const SESSION_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct CatalogCache {
@@ -46,17 +44,12 @@ impl Frontend {
             // Catching up may depend on the transaction of the node that is logging in.
             return self.fetch_catalog(&self.peer_catalog, None).await;
         }
-        let schema_lsn = self.fetch_schema_lsn(LOGIN_POSITION_TIMEOUT).await;
+        let schema_lsn = self.fetch_schema_lsn().await;
         if schema_lsn.is_none() {
             let message = "the password cannot be verified because the compute node cannot reach the log";
             return Err(ErrorResponse::fatal("57P03", message).into());
         }
         self.fetch_catalog(&self.catalog, schema_lsn).await
-    }
-
-    /// Returns the newest catalog that the node can get, for a session that has already logged in.
-    pub(super) async fn fetch_session_catalog(&self) -> Result<Arc<LoginCatalog>, Bytes> {
-        self.fetch_catalog(&self.catalog, self.fetch_schema_lsn(SESSION_POSITION_TIMEOUT).await).await
     }
 
     /// Without `schema_lsn`, returns the local catalog as it is.
@@ -86,8 +79,8 @@ impl Frontend {
         result
     }
 
-    async fn fetch_schema_lsn(&self, timeout: Duration) -> Option<Lsn> {
+    async fn fetch_schema_lsn(&self) -> Option<Lsn> {
         let position = self.service.get()?.client.fetch_read_position();
-        Some(tokio::time::timeout(timeout, position).await.ok()?.ok()?.schema_lsn)
+        Some(tokio::time::timeout(LOGIN_POSITION_TIMEOUT, position).await.ok()?.ok()?.schema_lsn)
     }
 }

@@ -17,13 +17,14 @@ const BUFFER_BYTES: usize = 16 * 1024;
 pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
     let Login { mut stream, input, startup, session, .. } = login;
     // DDL on another node and `waterline verify` also need a database with ALLOW_CONNECTIONS false.
-    let mut backend = match frontend.start_backend_for(&startup, !startup.is_peer(), Some(session.identity)).await {
-        Ok(backend) => backend,
-        Err(error) => {
-            drop(session);
-            return stream.close_with(&error).await;
-        }
-    };
+    let mut backend =
+        match frontend.start_backend_as(&startup.user, &startup, !startup.is_peer(), Some(session.identity)).await {
+            Ok(backend) => backend,
+            Err(error) => {
+                drop(session);
+                return stream.close_with(&error).await;
+            }
+        };
     session.set_backend(Some(backend.key.pid));
     let mut output = backend.greeting.to_vec();
     session.put_key_data(&mut output);

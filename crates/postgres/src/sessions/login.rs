@@ -5,7 +5,7 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use pgrx::{pg_guard, pg_sys};
-use waterline_client::sessions::{BackendRequest, REQUEST_PARAMETER};
+use waterline_client::sessions::{BackendRequest, PLACEHOLDER_ROLE, REQUEST_PARAMETER};
 
 use super::login_catalog;
 use crate::ddl::catalog::get_form;
@@ -19,6 +19,7 @@ unsafe extern "C" {
     static mut ClientAuthentication_hook: AuthenticationHook;
     fn waterline_get_client_socket() -> c_int;
     fn waterline_take_first_option(name: *const c_char) -> *const c_char;
+    fn waterline_replace_user_name(name: *const c_char) -> *const c_char;
     fn waterline_record_authentication(client_key: *const u8, server_key: *const u8);
 }
 
@@ -29,6 +30,8 @@ static GATEWAY_PID: BackendLocal<Cell<libc::pid_t>> = BackendLocal::new(Cell::ne
 static EXPECTED_OIDS: BackendLocal<Cell<Option<(u32, u32)>>> = BackendLocal::new(Cell::new(None));
 /// The backend starts for a new session, and not because a pool grows.
 static IS_LOGIN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The name that the client logged in with, if the startup packet has `PLACEHOLDER_ROLE`.
+static FORMER_ROLE_NAME: BackendLocal<Cell<Option<CString>>> = BackendLocal::new(Cell::new(None));
 
 pub unsafe fn install_hooks() {
     GATEWAY_PID.set(libc::getppid());
@@ -52,15 +55,21 @@ unsafe extern "C-unwind" fn accept_connection(port: *mut c_void, status: c_int) 
             login_catalog::send_catalog(schema_lsn);
             pg_sys::proc_exit(0);
         }
-        BackendRequest::Serve { role_oid, database_oid, scram_keys, is_login, client } => {
+        BackendRequest::Serve { role_oid, role_name, database_oid, scram_keys, is_login, client } => {
             // Only the connection limits of roles and databases read this flag, and they count sessions.
             (*pg_sys::MyProc).isRegularBackend = false;
             super::set_client(client);
             super::client::register_backend();
+            let role_name = CString::new(role_name).expect("the name came from a startup packet");
+            let packet_role_name = CStr::from_ptr(waterline_replace_user_name(role_name.as_ptr()));
             waterline_record_authentication(scram_keys.client_key.as_ptr(), scram_keys.server_key.as_ptr());
             IS_LOGIN.set(is_login);
             if !is_login {
-                skip_login_checks(role_oid, database_oid);
+                skip_login_checks(packet_role_name, database_oid);
+                if packet_role_name.to_bytes() == PLACEHOLDER_ROLE {
+                    substitute_role(packet_role_name, role_oid);
+                    FORMER_ROLE_NAME.set(Some(role_name));
+                }
             }
             EXPECTED_OIDS.set(Some((role_oid, database_oid)));
             pg_sys::RegisterXactCallback(Some(finish_startup), std::ptr::null_mut());
@@ -68,18 +77,38 @@ unsafe extern "C-unwind" fn accept_connection(port: *mut c_void, status: c_int) 
     }
 }
 
+unsafe fn edit_cached_row(
+    cache: pg_sys::SysCacheIdentifier::Type,
+    key: pg_sys::Datum,
+    edit: impl FnOnce(pg_sys::HeapTuple),
+) {
+    let tuple = pg_sys::SearchSysCache1(cache as c_int, key);
+    if !tuple.is_null() {
+        edit(tuple);
+        pg_sys::ReleaseSysCache(tuple);
+    }
+}
+
+/// A session outlives the drop or rename of its role. PostgreSQL takes every user id from the cached row of `placeholder_name`,
+/// so none of them is the placeholder's. If that row is invalidated first, the start fails, because the placeholder cannot log in.
+unsafe fn substitute_role(placeholder_name: &CStr, role_oid: u32) {
+    edit_cached_row(pg_sys::SysCacheIdentifier::AUTHNAME, placeholder_name.as_ptr().into(), |tuple| {
+        get_form::<pg_sys::FormData_pg_authid>(tuple).oid = role_oid.into();
+    });
+}
+
+/// Changes the text of `session_authorization` alone. As in a parallel worker, PostgreSQL does not look up `role_name`.
+unsafe fn set_session_user_name(role_name: &CStr) {
+    let (context, source) = (pg_sys::GucContext::PGC_BACKEND, pg_sys::GucSource::PGC_S_OVERRIDE);
+    pg_sys::InitializingParallelWorker = true;
+    pg_sys::SetConfigOption(c"session_authorization".as_ptr(), role_name.as_ptr(), context, source);
+    pg_sys::InitializingParallelWorker = false;
+}
+
 /// A session outlives NOLOGIN, REVOKE CONNECT and ALLOW_CONNECTIONS false, so it must still get backends. PostgreSQL
 /// checks those in this process's cached rows, which `finish_startup` discards.
-unsafe fn skip_login_checks(role_oid: u32, database_oid: u32) {
-    let edit_cached_row = |cache: pg_sys::SysCacheIdentifier::Type, key: pg_sys::Datum, edit: fn(pg_sys::HeapTuple)| {
-        let tuple = pg_sys::SearchSysCache1(cache as c_int, key);
-        if !tuple.is_null() {
-            edit(tuple);
-            pg_sys::ReleaseSysCache(tuple);
-        }
-    };
-    let role_name = pg_sys::GetUserNameFromId(role_oid.into(), false);
-    edit_cached_row(pg_sys::SysCacheIdentifier::AUTHNAME, role_name.into(), |tuple| {
+unsafe fn skip_login_checks(role_name: &CStr, database_oid: u32) {
+    edit_cached_row(pg_sys::SysCacheIdentifier::AUTHNAME, role_name.as_ptr().into(), |tuple| {
         get_form::<pg_sys::FormData_pg_authid>(tuple).rolcanlogin = true;
     });
     edit_cached_row(pg_sys::SysCacheIdentifier::DATABASEOID, database_oid.into(), |tuple| {
@@ -117,7 +146,12 @@ unsafe extern "C-unwind" fn finish_startup(event: pg_sys::XactEvent::Type, argum
         pg_sys::CatalogCacheFlushCatalog(pg_sys::AuthIdRelationId);
         pg_sys::CatalogCacheFlushCatalog(pg_sys::DatabaseRelationId);
     }
-    if EXPECTED_OIDS.take() != Some((pg_sys::GetAuthenticatedUserId().into(), pg_sys::MyDatabaseId.into())) {
+    let role_oid = pg_sys::GetAuthenticatedUserId();
+    if EXPECTED_OIDS.take() != Some((role_oid.into(), pg_sys::MyDatabaseId.into())) {
         Report::new("28000", "the session's role or database was dropped or renamed").raise();
+    }
+    if let Some(role_name) = FORMER_ROLE_NAME.take() {
+        assert_eq!(pg_sys::GetSessionUserId(), role_oid, "the session user is the authenticated one");
+        set_session_user_name(&role_name);
     }
 }

@@ -8,6 +8,7 @@
 #include "port/atomics.h"
 #include "utils/backend_status.h"
 #include "utils/guc_tables.h"
+#include "utils/memutils.h"
 
 int
 waterline_get_client_socket(void)
@@ -27,6 +28,16 @@ waterline_take_first_option(const char *name)
 	value = lsecond(options);
 	MyProcPort->guc_options = list_delete_first_n(options, 2);
 	return value;
+}
+
+/* Returns the role name of the startup packet, which PostgreSQL will still look up, and replaces it for all other uses. */
+const char *
+waterline_replace_user_name(const char *name)
+{
+	const char *packet_name = MyProcPort->user_name;
+
+	MyProcPort->user_name = MemoryContextStrdup(TopMemoryContext, name);
+	return packet_name;
 }
 
 /* Leaves the state that PostgreSQL's own SCRAM exchange would have left. */
