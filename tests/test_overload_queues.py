@@ -6,34 +6,15 @@ from contextlib import ExitStack
 
 import psycopg
 import pytest
-from psycopg.pq import DiagnosticField
-from psycopg.pq.abc import PGconn
 
-from harness import Cluster, wait_until
+from harness import wait_until
+from harness.pending_queries import receive_outcome, send_queries
 
 SCHEMA = """
     CREATE TABLE counters (id int PRIMARY KEY, value int NOT NULL);
     INSERT INTO counters VALUES (1, 0), (2, 0)"""
 INCREMENT = b"UPDATE counters SET value = value + 1 WHERE id = 1 RETURNING value"
 BACKEND_STARTS = "waterline_compute_backend_starts_total"
-
-
-def send_queries(stack: ExitStack, cluster: Cluster, sql: bytes, client_count: int, **parameters) -> list[PGconn]:
-    connections = [cluster.connect_postgres(**parameters) for _ in range(client_count)]
-    for connection in connections:
-        stack.callback(connection.close)
-        connection.pgconn.send_query(sql)
-    return [connection.pgconn for connection in connections]
-
-
-def receive_outcome(connection: PGconn) -> bytes | None:
-    """Returns the SQLSTATE of the query, or else its last value."""
-    outcome = None
-    while result := connection.get_result():
-        outcome = result.error_field(DiagnosticField.SQLSTATE) or (
-            result.get_value(0, 0) if result.ntuples else outcome
-        )
-    return outcome
 
 
 def test_waiters_of_one_row_share_few_backends_and_block_nobody_else(start_cluster) -> None:
@@ -71,7 +52,9 @@ def test_transaction_blocks_on_one_row_leave_backends_to_others(start_cluster) -
         with ThreadPoolExecutor(len(connections)) as executor, holder.transaction():
             holder.execute("SELECT FROM counters WHERE id = 1 FOR UPDATE")
             futures = [executor.submit(increment, connection) for connection in connections]
-            wait_until(lambda: sum(future.done() for future in futures) >= 60, "the refusal of the excess waiters")
+            wait_until(
+                lambda: sum(future.done() for future in futures) >= 100 - 45, "the refusal of the excess waiters"
+            )
             assert cluster.query("UPDATE counters SET value = 7 WHERE id = 2 RETURNING value") == [(7,)]
         sqlstates = [future.result() for future in futures]
         assert set(sqlstates) == {None, "40001"}
@@ -84,7 +67,7 @@ def test_retry_of_a_refused_block_waits_without_a_backend(start_cluster) -> None
         holder.execute(SCHEMA)
         with holder.transaction():
             holder.execute("SELECT FROM counters WHERE id = 1 FOR UPDATE")
-            waiters = send_queries(stack, cluster, b"BEGIN; %s; COMMIT" % INCREMENT, 8 + 60 // 2)
+            waiters = send_queries(stack, cluster, b"BEGIN; %s; COMMIT" % INCREMENT, 60 * 3 // 4)
             wait_until(lambda: f"{len(waiters)} transactions wait" in cluster.run_command("status"), "a full queue")
             client.execute("SET statement_timeout = 400")
 

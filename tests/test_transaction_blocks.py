@@ -164,7 +164,7 @@ def test_failure_in_a_queue_aborts_the_block(start_cluster):
     with ExitStack() as stack:
         clients = [open_block(stack, cluster.get_postgres_url()) for _ in range(21)]
         replies = [run_query(client, "SELECT") for client in clients]
-        assert (replies[-1][0][1][1], replies[-1][1]) == ("40001", (b"Z", b"E"))
+        assert (replies[-1][0][1][1], replies[-1][1]) == ("53300", (b"Z", b"E"))
         run_query(clients[0], "COMMIT")
         assert run_query(clients[-1], "SELECT")[0][1][1] == "25P02"
         assert run_query(clients[-1], "COMMIT") == [(b"C", b"ROLLBACK\0"), (b"Z", b"I")]

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness import Cluster
-from test_overload_queues import receive_outcome, send_queries
+from harness.pending_queries import receive_outcome, send_queries
 
 MAX_BACKENDS = 40
 CLIENT_COUNT = 50

@@ -9,9 +9,9 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until
+from harness.pending_queries import receive_outcome, send_queries
 from regressions.test_autocommit_waiters_exhaust_backends import SCHEMA as PRODUCTS_SCHEMA
 from regressions.test_autocommit_waiters_exhaust_backends import SPECULATIVE_STATEMENTS
-from test_overload_queues import receive_outcome, send_queries
 
 MAX_BACKENDS = 40
 CLIENT_COUNT = 80

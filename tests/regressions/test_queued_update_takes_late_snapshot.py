@@ -6,8 +6,8 @@ from contextlib import ExitStack
 
 import psycopg
 
+from harness.pending_queries import receive_outcome
 from harness.stock_postgres import run_stock_postgres
-from test_overload_queues import receive_outcome
 
 SCHEMA = """DROP SCHEMA public CASCADE; CREATE SCHEMA public;
     CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 1000);

@@ -5,8 +5,8 @@ from contextlib import ExitStack
 
 import psycopg
 
+from harness.pending_queries import receive_outcome
 from harness.stock_postgres import run_stock_postgres
-from test_overload_queues import receive_outcome
 
 TICKET_COUNT = 8
 ARRIVAL_SECONDS = 2

@@ -2,6 +2,8 @@
 //!
 //! A message is a type byte, a big-endian `u32` length that counts itself, and a body.
 
+use std::borrow::Cow;
+
 use bytes::{BufMut, Bytes};
 
 pub const HEADER_BYTES: usize = 5;
@@ -185,7 +187,7 @@ impl<'a> Execute<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ErrorResponse {
     pub severity: &'static str,
-    pub sqlstate: &'static str,
+    pub sqlstate: Cow<'static, str>,
     pub message: String,
     pub detail: Option<String>,
     pub hint: Option<String>,
@@ -193,7 +195,7 @@ pub struct ErrorResponse {
 
 impl ErrorResponse {
     pub fn error(sqlstate: &'static str, message: impl Into<String>) -> Self {
-        Self { severity: "ERROR", sqlstate, message: message.into(), detail: None, hint: None }
+        Self { severity: "ERROR", sqlstate: sqlstate.into(), message: message.into(), detail: None, hint: None }
     }
 
     /// The connection must be closed after this error.
@@ -213,7 +215,7 @@ impl ErrorResponse {
         let fields = [
             (b'S', Some(self.severity)),
             (b'V', Some(self.severity)),
-            (b'C', Some(self.sqlstate)),
+            (b'C', Some(&self.sqlstate)),
             (b'M', Some(&self.message)),
             (b'D', self.detail.as_deref()),
             (b'H', self.hint.as_deref()),

@@ -3,10 +3,12 @@
 //! A batch can fail in such a queue only together with the rest of its pipeline (`refusal`).
 //!
 //! **Invariant.** `statement_timeout` ends the wait of a pipeline only once the gateway has read to the end of its input. A longer
-//! pipeline stays in the queue, and its statement gets the whole timeout when it starts, as in PostgreSQL.
+//! pipeline stays in the queue, and its statement gets the whole timeout when it starts, as in PostgreSQL. The same condition applies
+//! to the error for backends that idle sessions hold.
 
 use std::pin::pin;
 
+use futures::FutureExt;
 use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
 use waterline_client::gateway::dispatch::{BatchKind, INPUT_PAUSE};
@@ -28,27 +30,28 @@ impl PooledSession {
         queue_deadline: Option<Deadline>,
         wait: impl Future<Output = T>,
     ) -> Result<T, Interruption> {
-        let Some(mut statement_deadline) = self.statement_deadline else {
-            return self.wait_in_queue(queue_deadline, wait).await;
-        };
+        let mut early_deadline = self.statement_deadline;
+        let mut exhaustion = pin!(self.scheduler.held_backends.wait_for_exhaustion().fuse());
         let (mut wait, mut is_input_closed) = (pin!(wait), false);
         let value = loop {
             let is_input_full = self.input.len() >= MAX_READ_AHEAD_BYTES;
             let can_time_out = !(is_input_full && self.has_pipelined_input(&execution.batch));
-            let deadline = queue_deadline.into_iter().chain(can_time_out.then_some(statement_deadline)).min();
-            self.input.reserve(if is_input_full { 0 } else { READ_BYTES });
+            let deadline = queue_deadline.into_iter().chain(early_deadline.filter(|_| can_time_out)).min();
+            let should_read = early_deadline.is_some() && !is_input_full && !is_input_closed;
+            self.input.reserve(if should_read { READ_BYTES } else { 0 });
             tokio::select! {
                 biased;
                 value = &mut wait => break value,
-                result = self.client.read_buf(&mut self.input), if !is_input_full && !is_input_closed => match result {
-                    Ok(1..) => statement_deadline.postpone_to(Instant::now() + INPUT_PAUSE),
+                () = &mut exhaustion => early_deadline = early_deadline.into_iter().chain(Deadline::for_exhaustion()).min(),
+                result = self.client.read_buf(&mut self.input), if should_read => match result {
+                    Ok(1..) => early_deadline.iter_mut().for_each(|each| each.postpone_to(Instant::now() + INPUT_PAUSE)),
                     // The next read ends the session, after the batches that have arrived.
                     Ok(0) | Err(_) => is_input_closed = true,
                 },
                 interruption = self.signals.wait_for_interruption(deadline) => return Err(interruption),
             }
         };
-        if !execution.has_run && self.has_pipelined_input(&execution.batch) {
+        if self.statement_deadline.is_some() && !execution.has_run && self.has_pipelined_input(&execution.batch) {
             self.start_statement_timer(&execution.batch);
             execution.arrival_time_ns = get_monotonic_ns();
         }

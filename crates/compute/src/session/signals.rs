@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use rustix::process;
 use tokio_util::task::AbortOnDropHandle;
+use waterline_client::gateway::dispatch::INPUT_PAUSE;
 
 use super::End;
 use crate::frontend::wire::ErrorResponse;
 use crate::frontend::{Session, Signal, build_drain_error};
-use crate::pool::BatchQueue;
+use crate::pool::{BatchQueue, GrantError};
 
 /// How long a terminated backend has to send its last message.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,6 +42,15 @@ impl Interruption {
 impl From<End> for Interruption {
     fn from(end: End) -> Self {
         Self::End(end)
+    }
+}
+
+impl From<GrantError> for Interruption {
+    fn from(error: GrantError) -> Self {
+        match error {
+            GrantError::Statement(error) => Self::Error(error),
+            GrantError::Session(message) => Self::End(End(message)),
+        }
     }
 }
 
@@ -172,6 +182,13 @@ impl Deadline {
 
     pub fn for_lock(timeout_ms: u32) -> Option<Self> {
         Self::new(timeout_ms.into(), "55P03", "canceling statement due to lock timeout")
+    }
+
+    /// Allows the time that it takes to see a pause of the input.
+    pub fn for_exhaustion() -> Option<Self> {
+        let message =
+            "all backends of max_backends are held by sessions that are idle in a transaction block or pinned";
+        Self::new(INPUT_PAUSE.as_millis() as u64, "53300", message)
     }
 
     pub fn for_queue(timeout_ms: u64) -> Option<Self> {
