@@ -12,3 +12,5 @@ Found by a model that tested the fixes of restores.
 A disk from between the two restores is then not refused.
 
 **Test.** `tests/regressions/test_repeated_restore_splits_log.py`, which fails on d368815.
+
+The [member registry](bug-replaced_cluster_acknowledges_commits.md) removed that cost: a run joins a restore only if its log nodes have never registered in it.

@@ -7,3 +7,5 @@
 - **Limit:** a commit that was sequenced before the pause can still be acknowledged after it. The restore drops it like any commit above the watermark.
 - **Cost:** if the bucket is unreachable, a leader that has just started or resumed delays commits by up to 5 s (counted).
 - **Tests:** `tests/regressions/test_replaced_cluster_resumes_and_commits.py`, `pause_delays_commits_until_an_observation_or_the_timeout`.
+
+This fix and its unit test were removed when a restore began to [retire the old log](bug-replaced_cluster_acknowledges_commits.md). The cluster test now takes away the log nodes' directories first, since the restore is refused otherwise.

@@ -7,3 +7,5 @@
 - **Limit:** a compute node still hands out the values of a sequence range that it holds.
 - **Cost:** if the bucket is unreachable, a leader that has just started or resumed delays reads too by up to 5 s (counted).
 - **Tests:** `tests/regressions/test_replaced_cluster_resumes_and_reads.py`, `pause_delays_commits_until_an_observation_or_the_timeout`.
+
+This fix and its unit test were removed when a restore began to [retire the old log](bug-replaced_cluster_acknowledges_commits.md). The cluster test now takes away the log nodes' directories first, since the restore is refused otherwise.

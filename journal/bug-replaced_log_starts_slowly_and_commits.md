@@ -11,3 +11,5 @@ Found by a model that tested the fixes of storage.
 **Cost.** In an outage of the store, commits wait for up to 5 s after the first election.
 
 **Test.** `tests/regressions/test_replaced_log_starts_slowly_and_commits.py`, which fails without the fix.
+
+This fix and its unit test were removed when a restore began to [retire the old log](bug-replaced_cluster_acknowledges_commits.md). The cluster test now takes away the log nodes' directories first, since the restore is refused otherwise.

@@ -72,14 +72,17 @@ def test_fenced_cluster_refuses_transactions_until_its_bucket_returns(start_clus
     old = start_cluster(computes=1)
     create_orders(old)
     new = Cluster(tmp_path)
-    own_objects = set(old.list_objects())
+    own_config = old.config_path.read_text()
     with old.connect_postgres() as connection, reserve_ports() as base_port:
         connection.execute("BEGIN; INSERT INTO orders VALUES (2)")
-        new.run_local("create", f"--base-port={base_port}", "--computes=1", *old.format_bucket_options())
+        options = ["--computes=1", *old.format_bucket_options(), '--set=object_store.prefix="backup"']
+        new.run_local("create", f"--base-port={base_port}", *options)
         try:
-            new.run_command("restore")
+            new.run_command("restore", "--from", old.config_path)
         finally:
             new.stop()
+        old.replace_config(own_config.replace("[object_store]\n", '[object_store]\nprefix = "backup"\n'))
+        old.restart_node("metadata-0", is_waiting=False)
         wait_until(lambda: old.get_status()["commit_lsn"] is None, "the fence in the log")
         with pytest.raises(psycopg.Error, match="is fenced"):
             connection.execute("COMMIT")
@@ -89,8 +92,7 @@ def test_fenced_cluster_refuses_transactions_until_its_bucket_returns(start_clus
     assert not any("waterline restore" in problem for problem in old.get_status()["problems"])
 
     old.stop()
-    for path in set(old.list_objects()) - own_objects:
-        path.unlink()
+    old.replace_config(own_config)
     old.start()
     old.query("INSERT INTO orders VALUES (3)")
     assert old.query(ORDERS_QUERY) == [(1,), (3,)]
@@ -117,6 +119,7 @@ def test_further_machine_joins_a_copy_whose_source_has_advanced(start_cluster, t
             assert copy.query(ORDERS_QUERY) == [(1,)]
             # A restore of the copy replaces only the copy, not its source.
             restore_in_place(copy)
-            assert sum(path.parent.name == "replaced" for path in copy.list_objects()) == 1
+            source.restart_node(*source.get_node_names("log"))
+            source.query("INSERT INTO orders VALUES (3)")
         finally:
             copy.stop()

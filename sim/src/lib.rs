@@ -11,6 +11,7 @@ pub mod election_model;
 mod faults;
 mod message;
 mod model;
+mod registry;
 mod roles;
 mod scenario;
 mod world;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tokio::io::DuplexStream;
 use waterline_columnar::manifest::Manifest;
+use waterline_columnar::manifest::registry::MemberRegistry;
 use waterline_log::consensus::Envelope;
 use waterline_log::node::Attempt;
 use waterline_metadata::writer::{StoreRequest, StoreResponse};
@@ -30,6 +31,8 @@ pub enum Request {
     LoadManifest,
     /// One step of the commit of a manifest, with the id of its parent.
     Store(StoreRequest, Arc<Manifest>, u128),
+    LoadRegistry,
+    PutRegistry(MemberRegistry),
 }
 
 pub enum Reply {
@@ -40,6 +43,7 @@ pub enum Reply {
     /// With the rows in its files.
     Manifest(Arc<Manifest>, Accounts),
     Store(StoreResponse),
+    Registry(MemberRegistry),
 }
 
 /// Evaluates to `$value` for a reply that matches `$pattern`.

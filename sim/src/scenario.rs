@@ -33,6 +33,8 @@ pub enum PlantedFault {
     SkipIncrementRebase,
     OmitCachedRead,
     IgnoreLostChanges,
+    VoteBeforeRegistration,
+    ProposeUnrecordedMembership,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -47,6 +49,8 @@ pub enum Scenario {
     StalledRebalance,
     /// Before the random faults, the log grows from one node to three, and the first returns with its disk from before.
     GrownLog,
+    /// Restores in place are attempted during the random faults. If none succeeds, one follows the recovery.
+    Restore,
 }
 
 /// Equal for equal seeds.
@@ -104,9 +108,12 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
 async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
     let (host, world) = (cluster.operator.clone(), cluster.operator.world.clone());
     cluster.start_machines(if world.scenario == Scenario::GrownLog { "log-0" } else { "log" });
+    if world.scenario == Scenario::Restore {
+        cluster.start_machines("store");
+    }
     create_table(&host).await;
     match world.scenario {
-        Scenario::Faults | Scenario::HotRow => {}
+        Scenario::Faults | Scenario::HotRow | Scenario::Restore => {}
         Scenario::LongOutage => cluster.cut_off_page_servers().await,
         Scenario::StalledRebalance => cluster.stall_rebalance().await,
         Scenario::GrownLog => cluster.roll_back_first_log_node().await,
@@ -126,9 +133,28 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
     }
     for _ in 0..FAULT_COUNT {
         // Short gaps let faults overlap with the recovery from earlier ones.
-        host.sleep_ms(world.draw_number(0..*world.choose_item(&[20, 500, 3000]))).await;
+        let gap_ms = world.draw_number(0..*world.choose_item(&[20, 500, 3000]));
+        match world.scenario {
+            Scenario::Restore => cluster.attempt_restores(gap_ms).await,
+            _ => host.sleep_ms(gap_ms).await,
+        }
         cluster.inject_fault();
     }
+    if world.scenario == Scenario::Restore {
+        cluster.wait_for_restore_runs().await;
+    }
+    if !cluster.is_log_replaced() {
+        require_recovery(&mut cluster).await;
+    }
+    match world.scenario {
+        Scenario::Restore => cluster.replace_log().await,
+        _ => cluster.expose_deposed_owner().await,
+    }
+    is_done.set(true);
+}
+
+async fn require_recovery(cluster: &mut Cluster) {
+    let (host, world) = (cluster.operator.clone(), cluster.operator.world.clone());
     cluster.heal_faults();
     let (healed_lsn, commit_count) = (world.model.borrow().get_lsn(), world.model.borrow().get_event_count("commits"));
     let describe_recovery = || {
@@ -149,6 +175,4 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
         );
         host.sleep_ms(100).await;
     }
-    cluster.expose_deposed_owner().await;
-    is_done.set(true);
 }

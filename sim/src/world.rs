@@ -13,6 +13,7 @@ use futures::future::{Either, poll_fn, select};
 use futures::task::LocalSpawnExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use waterline_columnar::manifest::registry::MemberRegistry;
 use waterline_types::{NodeName, Result, error};
 
 use crate::message::{Reply, Request};
@@ -69,6 +70,8 @@ pub struct World {
     pub network: RefCell<Network>,
     pub machines: BTreeMap<NodeName, Rc<Machine>>,
     pub model: RefCell<Model>,
+    /// The newest version in the object store.
+    pub registry: RefCell<MemberRegistry>,
     pub scenario: Scenario,
     pub planted_fault: Option<PlantedFault>,
     /// The accounts that backends are to update next, each in a transaction that stays open for this long.
@@ -92,6 +95,7 @@ impl World {
             network: RefCell::default(),
             machines: names.iter().map(|name| (name.clone(), Rc::default())).collect(),
             model: RefCell::default(),
+            registry: RefCell::default(),
             scenario,
             planted_fault,
             long_transactions: RefCell::default(),

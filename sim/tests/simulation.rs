@@ -45,6 +45,15 @@ fn a_grown_log_survives_an_old_disk_of_its_first_node() {
 }
 
 #[test]
+fn a_replaced_log_commits_nothing_and_a_refused_restore_harms_nothing() {
+    let reports: Vec<_> =
+        (0..QUICK_SEED_COUNT).map(|seed| run_simulation(seed, Scenario::Restore, None).unwrap()).collect();
+    for event in ["restores under faults", "restores after a recovery", "refused restores"] {
+        assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
+    }
+}
+
+#[test]
 fn a_seed_repeats_itself() {
     let report = run_simulation(3, Scenario::Faults, None).unwrap();
     assert!(report == run_simulation(3, Scenario::Faults, None).unwrap());
@@ -62,8 +71,11 @@ fn hand_overs_of_a_hot_row_succeed() {
 }
 
 fn assert_fault_is_caught(fault: PlantedFault, expected_message: &str) {
-    let mut failures =
-        (0..MAX_PLANTED_SEED_COUNT).filter_map(|seed| run_simulation(seed, Scenario::Faults, Some(fault)).err());
+    assert_fault_is_caught_in(Scenario::Faults, fault, expected_message);
+}
+
+fn assert_fault_is_caught_in(scenario: Scenario, fault: PlantedFault, expected_message: &str) {
+    let mut failures = (0..MAX_PLANTED_SEED_COUNT).filter_map(|seed| run_simulation(seed, scenario, Some(fault)).err());
     assert!(failures.any(|failure| failure.message.contains(expected_message)), "{fault:?} was not caught");
 }
 
@@ -120,6 +132,16 @@ fn logging_an_increment_of_an_outdated_version_is_caught() {
 #[test]
 fn keeping_a_row_cache_that_has_missed_changes_is_caught() {
     assert_fault_is_caught(PlantedFault::IgnoreLostChanges, "stale");
+}
+
+#[test]
+fn voting_before_the_registration_is_caught() {
+    assert_fault_is_caught_in(Scenario::Restore, PlantedFault::VoteBeforeRegistration, "replaced log");
+}
+
+#[test]
+fn proposing_an_unrecorded_membership_is_caught() {
+    assert_fault_is_caught_in(Scenario::Restore, PlantedFault::ProposeUnrecordedMembership, "replaced log");
 }
 
 const THREE_NODES: Bounds = Bounds { node_count: 3, max_term: 3, max_campaigns: 2, max_restarts: 2, omit: None };

@@ -8,10 +8,9 @@ from pathlib import Path
 import psycopg
 
 from harness import Cluster
-from regressions.test_fenced_cluster_reads import restore_on_other_machines
+from harness.restore import list_log_followers, replace_cluster
 
 CLIENT_COUNT = 8
-# Well below the 2 s that the restore allows for a request to the bucket.
 STORE_LATENCY_MS = 500
 
 
@@ -31,16 +30,15 @@ def check_commits_are_refused(old: Cluster, directory: Path, paused_names: list[
         connections = [stack.enter_context(old.connect_postgres(index % 2)) for index in range(CLIENT_COUNT)]
         for order_id, connection in enumerate(connections):
             connection.execute(f"BEGIN; INSERT INTO orders VALUES ({order_id})")
+        followers = list_log_followers(old)
         if paused_names:
             old.pause_node(*paused_names)
-        restore_on_other_machines(old, directory)
-        # Every running node polls the replacement marker several times.
-        time.sleep(3)
+        replace_cluster(old, directory, followers)
         old.set_object_store_faults({"latency": {"base_ms": STORE_LATENCY_MS}})
         results = executor.map(commit_transaction, connections)
         time.sleep(1)
         if paused_names:
-            old.resume_node(*paused_names)
+            old.resume_node(*set(paused_names) - set(followers))
         assert sum(results) == 0, "the replaced cluster acknowledged commits that were sent after the restore"
 
 

@@ -8,7 +8,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import Cluster, reserve_ports
+from harness import Cluster
+from harness.restore import list_log_followers, replace_cluster
 from regressions.test_replaced_cluster_resumes_and_commits import STORE_LATENCY_MS
 
 QUERIES = ["TABLE orders", "SELECT nextval('order_ids')"]
@@ -21,20 +22,15 @@ def check_query_is_refused(old: Cluster, directory: Path, paused_names: list[str
         connections = {query: stack.enter_context(old.connect_postgres()) for query in QUERIES}
         for connection in connections.values():
             connection.execute("TABLE orders")
+        followers = list_log_followers(old)
         if paused_names:
             old.pause_node(*paused_names)
-        new = Cluster(directory)
-        with reserve_ports() as base_port:
-            new.run_local("create", f"--base-port={base_port}", "--computes=1", *old.format_bucket_options())
-            try:
-                new.run_command("restore")
-            finally:
-                new.stop()
+        replace_cluster(old, directory, followers)
         old.set_object_store_faults({"latency": {"base_ms": STORE_LATENCY_MS}})
         results = [executor.submit(connection.execute, query) for query, connection in connections.items()]
         time.sleep(1)
         if paused_names:
-            old.resume_node(*paused_names)
+            old.resume_node(*set(paused_names) - set(followers))
         for result in results:
             with pytest.raises(psycopg.Error):
                 result.result()

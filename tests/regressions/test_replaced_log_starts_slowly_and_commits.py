@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from harness import Cluster, reserve_ports
+from harness import Cluster
+from harness.restore import create_replacement
 from regressions.test_replaced_cluster_resumes_and_commits import CLIENT_COUNT, STORE_LATENCY_MS, commit_transaction
 
 
@@ -20,13 +21,13 @@ def count_acknowledged_commits(old: Cluster, directory: Path, start_interval_sec
         paused_names = set(old.get_node_names()) - {"object-store", *old.get_node_names("log")}
         old.kill_node(*old.get_node_names("log"))
         old.pause_node(*paused_names)
-        new = Cluster(directory)
-        with reserve_ports() as base_port:
-            new.run_local("create", f"--base-port={base_port}", "--computes=1", *old.format_bucket_options())
-            try:
-                new.run_command("restore")
-            finally:
-                new.stop()
+        log_directories = [old.directory / name for name in old.get_node_names("log")]
+        for path in log_directories:
+            path.rename(path.with_suffix(".backup"))
+        with create_replacement(old, directory) as new:
+            new.run_command("restore")
+        for path in log_directories:
+            path.with_suffix(".backup").rename(path)
         old.set_object_store_faults({"latency": {"base_ms": STORE_LATENCY_MS}})
         results = executor.map(commit_transaction, connections)
         old.restart_node("log-0", "log-1", is_waiting=False)

@@ -1,6 +1,7 @@
 """A copy of a pin that a0916a8 took during a pending detach must show the parent without that partition."""
 
 import re
+import shutil
 from collections.abc import Iterator
 
 import pytest
@@ -45,7 +46,7 @@ def test_later_position_control(restored_position: tuple[Cluster, int]) -> None:
         assert cluster.query("TABLE orders", engine) == [(101,)]
 
 
-def test_upgrade_by_restore_in_place() -> None:
+def test_upgrade_by_restore_into_another_prefix() -> None:
     with extract_archive(2, "-pinned-detach") as directory, reserve_ports() as base_port:
         cluster = Cluster(directory)
         cluster.run_local("create", f"--base-port={base_port}")
@@ -53,7 +54,10 @@ def test_upgrade_by_restore_in_place() -> None:
             for node_name in set(cluster.get_node_names()) - {"object-store"}:
                 if (directory / node_name).exists():
                     cluster.delete_node_data(node_name)
-            [next_lsn] = map(int, re.findall(r"continues at LSN (\d+)", cluster.run_command("restore")))
+            source_path = shutil.copy(cluster.config_path, directory / "source.toml")
+            cluster.run_local("create", '--set=object_store.prefix="restored"')
+            output = cluster.run_command("restore", "--from", source_path)
+            [next_lsn] = map(int, re.findall(r"continues at LSN (\d+)", output))
             cluster.start()
             assert cluster.query("TABLE orders") == [(101,)]
             cluster.tier()

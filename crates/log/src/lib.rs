@@ -9,4 +9,4 @@ pub mod node;
 mod server;
 pub mod storage;
 
-pub use server::{Feed, Subscribers, run, seed_directory};
+pub use server::{Feed, Subscribers, read_machine_identity, run, seed_directory};

@@ -4,13 +4,12 @@
 //! Each restore draws a new cluster id, so no log, process or bucket of the old cluster can mix with the new one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::buffered::BufWriter;
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
-use waterline_columnar::manifest::format::{REPLACED_PREFIX, list_checkpoints, list_deltas};
+use object_store::{ObjectStore, ObjectStoreExt};
+use waterline_columnar::manifest::format::{list_checkpoints, list_deltas};
+use waterline_columnar::manifest::registry::{MemberNames, MemberRegistry, create_registry};
 use waterline_columnar::manifest::{CatalogEdit, Edit, FoldEdit, Manifest, ManifestReader, NewFiles};
 use waterline_columnar::postgres_catalog::{correct_visibility, may_predate_upgrade};
 use waterline_columnar::{
@@ -24,30 +23,10 @@ use waterline_types::{
 };
 
 use crate::collector::Collector;
-use crate::writer::ManifestWriter;
+use crate::writer::{ManifestWriter, RETRY_INTERVAL};
 
 const CACHE_BYTES: u64 = 256 << 20;
 const CONCURRENT_FILE_COUNT: usize = 8;
-/// How often each node looks for the object at [`get_replacement_path`].
-pub const REPLACEMENT_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Covers one poll, its request to the bucket, and the commit of the fence.
-const FENCE_DELAY: Duration = REPLACEMENT_POLL_INTERVAL.saturating_mul(3);
-
-/// The object exists once a restore in place has replaced cluster `id`.
-pub fn get_replacement_path(id: ClusterId) -> Path {
-    format!("{REPLACED_PREFIX}/{id}").into()
-}
-
-/// Returns once a replaced cluster that still runs, and has a node that reaches the bucket, has fenced its log.
-async fn fence_previous_clusters(store: &dyn ObjectStore, latest: &Manifest) -> Result<()> {
-    // They differ after an interrupted restore. An earlier ancestor may be the source of a copy, which keeps running.
-    for path in latest.cluster.iter().chain(&latest.control.cluster).map(|cluster| get_replacement_path(cluster.id)) {
-        let result = store.put(&path, PutPayload::new()).await;
-        result.map_err(|cause| convert_store_error(format_args!("writing {path}"), &cause))?;
-    }
-    tokio::time::sleep(FENCE_DELAY).await;
-    Ok(())
-}
 
 /// Returns whether `manifest` was written by a restore, and no cluster has run on it since.
 pub fn is_unused_restore(manifest: &Manifest) -> bool {
@@ -71,8 +50,8 @@ fn build_control_state(old_state: &ControlState, lsn: Lsn, fence: &Manifest, man
     }
 }
 
-fn draw_identity(source: &Manifest) -> Option<ClusterIdentity> {
-    Some(ClusterIdentity::for_restore(ClusterId(rand::random_range(1..=u64::MAX)), source.cluster.as_ref()))
+pub fn draw_cluster_id() -> ClusterId {
+    ClusterId(rand::random_range(1..=u64::MAX))
 }
 
 async fn take_over(
@@ -98,18 +77,45 @@ pub async fn complete_restore(store: &Arc<dyn ObjectStore>, latest: Arc<Manifest
 }
 
 /// Continues the chain in `store` from its last watermark. Retained history and pins stay readable.
-pub async fn restore_in_place(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifest>> {
-    let latest = ManifestReader::new(store.clone()).load_latest().await?;
-    if latest.watermark == Lsn::ZERO {
-        return Err(error!(
-            InvalidInput,
-            "the bucket has no manifest under this prefix, so there is nothing to restore"
-        ));
+///
+/// `cluster` must be the successor in the old log's member registry. Concurrent calls return the same manifest.
+pub async fn restore_in_place(
+    store: &Arc<dyn ObjectStore>,
+    cluster: &ClusterIdentity,
+    members: MemberNames,
+) -> Result<Arc<Manifest>> {
+    create_registry(&**store, cluster.id, &MemberRegistry::for_restore(members)).await?;
+    loop {
+        let latest = ManifestReader::new(store.clone()).load_latest().await?;
+        let is_restored = latest.control.cluster.as_ref().is_some_and(|folded| folded.id == cluster.id);
+        let writer_id = latest.cluster.as_ref().map(|writer| &writer.id);
+        if is_restored && writer_id == Some(&cluster.id) && is_unused_restore(&latest) {
+            return Ok(latest);
+        }
+        if is_restored || ![Some(&cluster.id), cluster.ancestor_ids.last()].contains(&writer_id) {
+            return Err(error!(InvalidInput, "another restore or cluster has written to the bucket meanwhile"));
+        }
+        match commit_restore(store.clone(), cluster, latest.watermark).await {
+            Err(error)
+                if ManifestReader::new(store.clone()).load_latest().await?.watermark > latest.watermark
+                    || error.kind == ErrorKind::WrongNode =>
+            {
+                tokio::time::sleep(RETRY_INTERVAL.mul_f64(rand::random_range(1.0..10.0))).await;
+            }
+            result => return result,
+        }
     }
-    let lsn = Lsn(latest.watermark.0 + SKIPPED_LSN_COUNT);
-    let mut writer = take_over(&store, draw_identity(&latest), Epoch(lsn.0), Lsn(lsn.0 - 1)).await?;
+}
+
+/// Commits nothing if a fold has advanced the bucket beyond `watermark`.
+async fn commit_restore(
+    store: Arc<dyn ObjectStore>,
+    cluster: &ClusterIdentity,
+    watermark: Lsn,
+) -> Result<Arc<Manifest>> {
+    let lsn = Lsn(watermark.0 + SKIPPED_LSN_COUNT);
+    let mut writer = take_over(&store, Some(cluster.clone()), Epoch(lsn.0), watermark).await?;
     let head = writer.get_head().clone();
-    fence_previous_clusters(&*store, &latest).await?;
     let mut control = build_control_state(&head.control, lsn, &head, head.number + 1);
     control.skipped_ranges =
         [&head.control.skipped_ranges[..], std::slice::from_ref(&(head.watermark.next()..lsn))].concat();
@@ -163,7 +169,7 @@ impl RestoreCopy {
     }
 
     /// Copies the files, then publishes them. A run that was interrupted can be repeated, and skips what it had copied.
-    pub async fn run_copy(&self) -> Result<Arc<Manifest>> {
+    pub async fn run_copy(&self, members: MemberNames) -> Result<Arc<Manifest>> {
         // A copy writes in epoch 0. Any other is that of a cluster, even if it has not folded yet.
         let latest = ManifestReader::new(self.target.clone()).load_latest().await?;
         if latest.watermark > Lsn::ZERO || latest.epoch > Epoch::default() {
@@ -185,7 +191,9 @@ impl RestoreCopy {
         for (table, descriptor) in descriptors {
             edit.catalog_edits.push(CatalogEdit { lsn, table, descriptor: Some(descriptor) });
         }
-        let mut writer = take_over(&self.target, draw_identity(manifest), Epoch::default(), Lsn::ZERO).await?;
+        let cluster = ClusterIdentity::for_restore(draw_cluster_id(), manifest.cluster.as_ref());
+        create_registry(&*self.target, cluster.id, &MemberRegistry::for_restore(members)).await?;
+        let mut writer = take_over(&self.target, Some(cluster), Epoch::default(), Lsn::ZERO).await?;
         edit.control = build_control_state(&manifest.control, lsn, writer.get_head(), writer.get_head().number + 2);
         (edit.control.sequences, edit.control.retention_floor) = (manifest.get_sequences_at(lsn), lsn);
         complete_restore(&self.target, writer.commit_edit(Edit::Fold(Arc::new(edit)), FileId::default()).await?).await

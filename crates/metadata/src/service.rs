@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
+use waterline_columnar::manifest::registry::{MemberRegistry, create_registry};
 use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, TieringState};
 use waterline_columnar::manifest::{Edit, Manifest, ManifestReader, NewFiles};
 use waterline_columnar::{FileId, convert_store_error, get_root_uri};
@@ -106,6 +107,9 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     let writer =
         ManifestWriter::take_over_for_cluster(store, reader, cluster, epoch, max_watermark, observe_error).await?;
     tracing::info!(%epoch, manifest = writer.get_head().number, "took over the manifest");
+    if let Some(cluster) = node.reader.get_cluster() {
+        create_registry(&*node.store, cluster.id, &MemberRegistry::default()).await?;
+    }
     // The bucket that the log was fenced for may have been a mistake in the configuration.
     node.log.submit(Record::FenceCluster(None)).await?;
     node.set_latest(writer.get_head().clone());

@@ -1,21 +1,12 @@
 //! What a role receives when its process starts, and the status that it reports.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use waterline_types::{Lsn, ProcessId};
 
 use crate::{ClusterConfig, NodeConfig};
-
-/// What a node last saw of the object by which a restore in place replaces its cluster.
-#[derive(Clone, Copy, Debug)]
-pub enum ReplacementMarker {
-    Present,
-    /// The start of the last request that did not find it.
-    AbsentAt(SystemTime),
-}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -28,9 +19,6 @@ pub struct NodeStatus {
     /// Set while the log does not serve the node. [`NodeContext::get_status`] merges it into the fields above.
     #[serde(skip)]
     pub log_problem: Option<String>,
-    /// `None` if the process does not look for the marker.
-    #[serde(skip)]
-    pub replacement_marker: Option<ReplacementMarker>,
     /// What limits the cluster's rate at this node, while something does.
     pub bottleneck: Option<String>,
     pub disk_used_bytes: u64,

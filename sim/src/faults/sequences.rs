@@ -95,7 +95,7 @@ impl Cluster {
     }
 
     /// Cuts both directions between `victim` and the machines whose name starts with `prefix`.
-    fn isolate_machine(&self, victim: &NodeName, prefix: &str) {
+    pub(super) fn isolate_machine(&self, victim: &NodeName, prefix: &str) {
         for other in self.world.list_machines(prefix) {
             self.world
                 .network

@@ -53,6 +53,8 @@ pub fn start_object_store(host: Host, mut inbox: Inbox, files: &TargetStore) {
                 Request::Store(request, manifest, parent_id) => {
                     Reply::Store(store.execute_request(request, manifest, parent_id))
                 }
+                Request::LoadRegistry => Reply::Registry(store.host.world.registry.borrow().clone()),
+                Request::PutRegistry(registry) => Reply::Store(store.host.world.create_registry_version(registry)),
                 _ => unreachable!("not a request for the object store"),
             }));
         }

@@ -22,17 +22,20 @@ const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
 /// A writer tests the store's conditional put here before its first delta.
 pub const PROBES_PREFIX: &str = "manifest/probes";
 pub const PIN_BOUNDS_PREFIX: &str = "manifest/pin-bounds";
-pub const REPLACED_PREFIX: &str = "manifest/replaced";
+/// It has a directory for each cluster id.
+pub const MEMBERS_PREFIX: &str = "manifest/members";
 /// It has a directory for each restore.
 pub const RESTORES_PREFIX: &str = "manifest/restores";
 
 /// Returns whether `key`, with or without the cluster's prefix, is that of an object under one of the prefixes above.
 pub fn is_manifest_key(key: &str) -> bool {
     let directory = key.rsplit_once('/').map_or("", |(directory, _)| directory);
-    [DELTAS_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX, PIN_BOUNDS_PREFIX, REPLACED_PREFIX]
+    [DELTAS_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX, PIN_BOUNDS_PREFIX]
         .iter()
         .any(|prefix| directory.ends_with(prefix))
-        || directory.rsplit_once('/').is_some_and(|(parent, _)| parent.ends_with(RESTORES_PREFIX))
+        || directory
+            .rsplit_once('/')
+            .is_some_and(|(parent, _)| parent.ends_with(RESTORES_PREFIX) || parent.ends_with(MEMBERS_PREFIX))
 }
 
 pub fn get_delta_path(number: u64) -> Path {
@@ -106,7 +109,7 @@ pub async fn list_checkpoints(store: &dyn ObjectStore) -> Result<Vec<CheckpointN
     collect_names(store.list(Some(&CHECKPOINTS_PREFIX.into())), CheckpointName::parse_file_name).await
 }
 
-async fn collect_names<T: Ord>(
+pub(super) async fn collect_names<T: Ord>(
     objects: impl futures::Stream<Item = object_store::Result<object_store::ObjectMeta>>,
     parse_file_name: fn(&str) -> Option<T>,
 ) -> Result<Vec<T>> {
@@ -123,7 +126,7 @@ mod tests {
 
     #[test]
     fn markers_of_a_restore_are_manifest_keys() {
-        let keys = ["db/manifest/replaced/07", "db/manifest/restores/0a/log-0", "db/tables/16384/data/0b.parquet"];
+        let keys = ["db/manifest/members/07/01", "db/manifest/restores/0a/log-0", "db/tables/16384/data/0b.parquet"];
         assert_eq!(keys.map(is_manifest_key), [true, true, false]);
     }
 }

@@ -8,6 +8,7 @@ mod delta;
 pub mod format;
 mod ownership;
 mod reader;
+pub mod registry;
 pub mod rpc;
 
 use std::collections::BTreeMap;

@@ -121,6 +121,7 @@ impl Consensus {
     /// A candidate must know the committed membership and have its whole log on disk.
     pub(super) fn can_campaign(&self) -> bool {
         self.is_campaign_permitted
+            && self.can_vote()
             && self.raft.promotable()
             && !self.has_committed_entries()
             && self.pending_writes.is_empty()
@@ -201,7 +202,7 @@ impl Consensus {
 
     /// The operator's override: treats this node's disk as current. Commits that it has lost may be lost for good.
     pub fn accept_data_loss_risk(&mut self, timeline: u64) {
-        self.is_confirmed = true;
+        (self.is_confirmed, self.has_accepted_data_loss_risk) = (true, true);
         let term = (self.raft.term + 1).max(timeline * OVERRIDE_TERM_STEP);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.is_leader_presumed_dead = true;

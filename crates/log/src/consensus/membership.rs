@@ -124,6 +124,10 @@ impl Consensus {
             self.change_configuration(ConfChangeType::RemoveNode, get_learner_id(get_voter_id(name)));
         }
         self.register_members();
+        // A node can be elected before it learns that its removal is committed.
+        if self.is_leader() && !membership.contains_key(&self.name) {
+            self.raft.become_follower(self.get_term(), raft::INVALID_ID);
+        }
         if self.is_leader() {
             self.peers.iter_mut().for_each(|peer| peer.is_counted &= membership.contains_key(&peer.name));
             self.count_confirmed_peers();
@@ -146,7 +150,7 @@ impl Consensus {
     }
 
     /// At most one membership entry is uncommitted, so consecutive configurations have overlapping majorities.
-    fn can_change_membership(&self) -> bool {
+    pub(super) fn can_change_membership(&self) -> bool {
         self.can_propose() && self.applied_index >= self.last_membership_index
     }
 
@@ -226,6 +230,7 @@ impl Consensus {
                 membership.len()
             ));
         }
+        self.require_recorded_membership(membership)?;
         self.last_membership_index = self.propose(Payload::encode_membership(membership));
         Ok(())
     }

@@ -17,6 +17,7 @@ mod membership;
 mod message;
 mod output;
 mod receive;
+mod registration;
 mod status;
 
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ use raft::eraftpb::{self, Message};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
+use waterline_columnar::manifest::registry::MembershipPlan;
 use waterline_protocol::log::{ReadQuorum, TermReport};
 use waterline_types::{NodeName, Result};
 
@@ -37,6 +39,7 @@ use self::entry_log::EntryLog;
 pub use self::entry_log::EntrySource;
 use self::membership::{Peer, get_voter_id};
 pub use self::message::{EntryId, Envelope, PeerMessage};
+pub use self::registration::Registration;
 pub use self::status::MemberStatus;
 use crate::entry::{Checkpoint, Entry, Incarnation, Membership, Payload};
 
@@ -125,6 +128,8 @@ pub struct Consensus {
     name: NodeName,
     incarnation: Incarnation,
     is_confirmed: bool,
+    has_accepted_data_loss_risk: bool,
+    registration: Registration,
     is_campaign_permitted: bool,
     is_disk_full: bool,
     free_bytes: u64,
@@ -138,6 +143,9 @@ pub struct Consensus {
     applied_index: u64,
     /// On the leader: the last membership entry that it proposed.
     last_membership_index: u64,
+    /// On the leader: the memberships for the member registry, with the committed one first.
+    plan: MembershipPlan,
+    is_plan_recorded: bool,
     ballot: Ballot,
     random: SmallRng,
     /// The current timeouts in ticks: without a live leader, and with one.
@@ -189,6 +197,8 @@ impl Consensus {
             name: options.name,
             incarnation: options.incarnation,
             is_confirmed: false,
+            has_accepted_data_loss_risk: false,
+            registration: Registration::UnknownLocation,
             is_campaign_permitted: true,
             is_disk_full: false,
             free_bytes: u64::MAX,
@@ -198,6 +208,8 @@ impl Consensus {
             peers: Vec::new(),
             applied_index: 0,
             last_membership_index: 0,
+            plan: MembershipPlan::default(),
+            is_plan_recorded: false,
             ballot: Ballot::default(),
             random: SmallRng::seed_from_u64(options.incarnation),
             election_timeouts: (0, 0),
@@ -238,6 +250,7 @@ impl Consensus {
         self.limit_inflight_appends();
         self.raft.tick();
         self.collect_raft_output();
+        self.prune_plan();
         self.propose_confirmations();
         if self.is_leader() && (self.is_disk_full || self.is_disk_stalled()) {
             // Without a healthy follower, this node remains the best leader.

@@ -14,7 +14,7 @@ const NON_MEMBER_REPORT_TICKS: usize = 6 * ELECTION_TICKS;
 impl Consensus {
     /// Fails only if the leader's log contradicts this node's committed entries, which an override can cause.
     pub fn receive(&mut self, envelope: Envelope) -> Result<()> {
-        if envelope.from == self.name {
+        if envelope.from == self.name || !self.can_receive_messages() {
             return Ok(());
         }
         let peer_index = self.register_peer(&envelope.from);
@@ -45,6 +45,10 @@ impl Consensus {
                 self.learn_commit(committed);
                 if self.is_established_leader() && !self.membership.contains_key(&envelope.from) {
                     self.send(peer_index, PeerMessage::NotMember);
+                }
+                if !self.can_vote() {
+                    self.send(peer_index, PeerMessage::Hello);
+                    return Ok(());
                 }
                 // The library would repeat a vote for the same node, which may now be another incarnation.
                 if !is_pre_vote && is_current_term && self.raft.vote != raft::INVALID_ID {

@@ -1,9 +1,11 @@
 //! Status, operators' requests, and what the process observes about its surroundings.
 
+use waterline_columnar::manifest::registry::MembershipPlan;
 use waterline_protocol::log::{ChangeMembership, LogStatus};
 use waterline_types::{NodeName, Result, error};
 
 use super::{CoordinatorOptions, LogNode};
+use crate::consensus::Registration;
 
 /// A single large entry can stall a follower for less than this.
 const REPORTED_LAG_MS: u64 = 3000;
@@ -141,6 +143,15 @@ impl<S, R> LogNode<S, R> {
 
     pub fn set_campaign_permission(&mut self, is_permitted: bool) {
         self.consensus.set_campaign_permission(is_permitted);
+    }
+
+    pub fn set_registration(&mut self, registration: Registration) {
+        self.consensus.set_registration(registration);
+    }
+
+    /// Reports the plan that the member registry has.
+    pub fn confirm_plan(&mut self, recorded_plan: &MembershipPlan) {
+        self.consensus.confirm_plan(recorded_plan);
     }
 
     pub fn set_configured_nodes(&mut self, log_nodes: Vec<NodeName>) {

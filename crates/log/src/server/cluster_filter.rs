@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use waterline_types::{ClusterIdentity, ControlState, Lsn, NodeName, is_separated_by_restore};
+use waterline_types::{ClusterId, ClusterIdentity, ControlState, Lsn, NodeName, is_separated_by_restore};
 
 /// A refused node is reported for this long after its last message.
 const REPORT_DURATION: Duration = Duration::from_secs(3);
@@ -26,8 +26,12 @@ impl From<&ControlState> for AppliedHistory {
 }
 
 impl AppliedHistory {
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster.as_ref().map(|cluster| cluster.id)
+    }
+
     fn admits_history(&self, other: &Self) -> bool {
-        let other_id = other.cluster.as_ref().map(|cluster| cluster.id);
+        let other_id = other.get_cluster_id();
         match &self.cluster {
             Some(cluster) => cluster.matches_state(other_id, other.lsn),
             None => other_id.is_some() || !is_separated_by_restore(self.lsn, other.lsn),
@@ -87,7 +91,7 @@ impl ClusterFilter {
 
 #[cfg(test)]
 mod tests {
-    use waterline_types::{ClusterId, Record};
+    use waterline_types::Record;
 
     use super::*;
 

@@ -1,6 +1,7 @@
 //! The production [`LogNode`] on a simulated disk.
 
 mod client_requests;
+mod registration;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -88,6 +89,7 @@ pub fn start_log_node(
         waiting_fetches: Vec::new(),
     };
     let process = Rc::new(RefCell::new(process));
+    registration::start_registration(&host, &process);
     let (ticked, served, ticking_host) = (process.clone(), process.clone(), host.clone());
     host.spawn_task(async move {
         loop {
@@ -185,7 +187,7 @@ impl LogProcess {
                 responder.send(result.map(|(state, _)| Reply::Layout(state.lsn, Rc::new(state.layout.clone()))));
             })),
             Request::NodeHeartbeat(heartbeat) => responder.send(node.record_heartbeat(heartbeat).map(|_| Reply::Done)),
-            Request::ChangeMembership(change) => responder.send(node.change_membership(&change).map(|()| Reply::Done)),
+            Request::ChangeMembership(change) => responder.send(self.change_membership(&change).map(|()| Reply::Done)),
             Request::HandOver(name) => responder.send(node.hand_over(&name).map(|()| Reply::Done)),
             Request::Fetch(after) => self.waiting_fetches.push((after, responder)),
             _ => unreachable!("not a request for a log node"),

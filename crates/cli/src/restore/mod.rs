@@ -1,5 +1,7 @@
 //! `waterline restore`: prepares a new cluster's bucket and log from an old cluster's bucket.
 
+mod retirement;
+
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +12,7 @@ use clap::Args;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use serde::Deserialize;
 use waterline_columnar::manifest::format::RESTORES_PREFIX;
+use waterline_columnar::manifest::registry::{MemberNames, load_registry};
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{get_root_uri, open_object_store};
 use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_restore, restore_in_place};
@@ -17,6 +20,7 @@ use waterline_protocol::config::{ObjectStoreConfig, parse_toml};
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::NodeName;
 
+use self::retirement::retire_log;
 use crate::position::Position;
 use crate::status::StatusClient;
 use crate::target::Target;
@@ -36,6 +40,10 @@ pub struct RestoreArguments {
     /// The log nodes whose data directories are on this machine [default with --dir: all]
     #[arg(long = "log-node", value_name = "NODE", required_unless_present = "directory")]
     log_nodes: Vec<String>,
+    /// How long a restore in place waits for the same command on the other log nodes' machines [default: 300, or 0 if
+    /// all log nodes or none ran on this machine]
+    #[arg(long = "wait", value_name = "SECONDS", conflicts_with = "from")]
+    wait_seconds: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -118,6 +126,21 @@ async fn list_prepared_nodes<'a>(
     Ok(names)
 }
 
+/// Returns whether `latest` is a restore for `members`, in whose log none of `log_nodes` has run.
+async fn can_join_restore(
+    store: &dyn ObjectStore,
+    latest: &Manifest,
+    members: &MemberNames,
+    log_nodes: &[&NodeConfig],
+) -> Result<bool> {
+    let Some(cluster) = latest.cluster.as_ref().filter(|_| is_unused_restore(latest)) else { return Ok(false) };
+    Ok(load_registry(store, cluster.id).await?.is_some_and(|registry| {
+        registry.successor_id.is_none()
+            && registry.plan.memberships == std::slice::from_ref(members)
+            && log_nodes.iter().all(|node| registry.locations.get(&node.name) == Some(&None))
+    }))
+}
+
 /// Returns the manifest that the new log starts from. A run on a further machine finds the first run's.
 async fn prepare_bucket(
     arguments: &RestoreArguments,
@@ -127,15 +150,16 @@ async fn prepare_bucket(
 ) -> Result<Arc<Manifest>> {
     let latest = ManifestReader::new(store.clone()).load_latest().await?;
     let prepared_nodes = list_prepared_nodes(store, &latest, config).await?;
+    let members: MemberNames = config.iter_nodes(Role::Log).map(|node| node.name.clone()).collect();
     let Some(path) = &arguments.from else {
-        // A run for some of the nodes joins the others, also if it repeats one. One for all nodes may follow a complete
-        // restore whose log has assigned LSNs.
-        let node_count = config.iter_nodes(Role::Log).count();
-        let is_in_progress = is_unused_restore(&latest) && prepared_nodes.len().min(log_nodes.len()) < node_count;
-        return Ok(match is_in_progress {
-            true => complete_restore(store, latest).await?,
-            false => restore_in_place(store.clone()).await?,
-        });
+        // A run for some of the nodes joins the others, also if it repeats one.
+        if prepared_nodes.len().min(log_nodes.len()) < members.len()
+            && can_join_restore(store, &latest, &members, log_nodes).await?
+        {
+            return Ok(complete_restore(store, latest).await?);
+        }
+        let cluster = retire_log(store, &latest, arguments.wait_seconds.map(Duration::from_secs)).await?;
+        return Ok(restore_in_place(store, &cluster, members).await?);
     };
     let source = open_object_store(&load_source_config(path)?)?;
     let (lsn, manifest) = arguments.position.load_manifest(&source).await?;
@@ -156,7 +180,9 @@ async fn prepare_bucket(
         return Ok(complete_restore(store, latest).await?);
     }
     eprintln!("copying {} files at LSN {lsn}", manifest.get_file_count());
-    Ok(RestoreCopy::new(source, manifest, lsn, store.clone(), get_root_uri(&config.object_store)).run_copy().await?)
+    Ok(RestoreCopy::new(source, manifest, lsn, store.clone(), get_root_uri(&config.object_store))
+        .run_copy(members)
+        .await?)
 }
 
 fn load_source_config(path: &Path) -> Result<ObjectStoreConfig> {
