@@ -10,7 +10,10 @@ def check_value(cluster: Cluster, column_type: str, value: str) -> None:
     assert cluster.query("SELECT sample::text FROM samples", "query-server") == [(value,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.xfail(
+    strict=True,
+    reason="other: The query server refuses NaN in a numeric(p,s) column, and a timestamp after 294247-01-10.",
+)
 @pytest.mark.parametrize("column_type, value", [("numeric(6,2)", "NaN"), ("timestamp", "294270-01-01 00:00:00")])
 def test_special_value_is_read(shared_cluster: Cluster, column_type: str, value: str):
     check_value(shared_cluster, column_type, value)

@@ -16,10 +16,19 @@ use waterline_types::{ControlState, ErrorKind, KeyRange, Lsn, Result, ShardSet, 
 pub struct Snapshot {
     pub client: Client,
     pub lsn: Lsn,
+    /// The position of the last schema change. `None` in a read of the past.
+    pub schema_lsn: Option<Lsn>,
     pub tables: Arc<Tables>,
     /// The column files at `lsn`, or at a watermark below it.
     pub view: View,
     _guard: SnapshotGuard,
+}
+
+impl Snapshot {
+    /// At a watermark, the source needs no page server.
+    pub fn get_row_source(&self) -> &dyn RowSource {
+        if self.view.get_lsn() == self.lsn { &self.view } else { self }
+    }
 }
 
 impl std::fmt::Debug for Snapshot {
@@ -61,30 +70,31 @@ impl SnapshotSource {
 
     /// `None` opens a position that covers every commit acknowledged before the call.
     pub async fn open_snapshot(&self, lsn: Option<Lsn>) -> Result<Snapshot> {
-        let (lsn, tables, view, _history_guard) = match lsn {
+        let (lsn, schema_lsn, tables, view, _history_guard) = match lsn {
             None => {
-                let (lsn, tables) = self.fetch_newest_tables().await?;
-                (lsn, tables, self.client.get_column_store().view_at(lsn).await?, None)
+                let (lsn, schema_lsn, tables) = self.fetch_newest_tables().await?;
+                (lsn, Some(schema_lsn), tables, self.client.get_column_store().view_at(lsn).await?, None)
             }
             Some(lsn) => {
                 let guard = self.client.lease_history(lsn).await?;
                 let (tables, view) = self.open_history(lsn).await?;
-                (lsn, Arc::new(tables), view, Some(guard))
+                (lsn, None, Arc::new(tables), view, Some(guard))
             }
         };
         let guard = self.client.hold_snapshot(view.get_lsn());
-        let mut snapshot = Snapshot { client: self.client.clone(), lsn, tables, view, _guard: guard };
+        let mut snapshot = Snapshot { client: self.client.clone(), lsn, schema_lsn, tables, view, _guard: guard };
         if may_predate_upgrade(&snapshot.view) {
             snapshot.tables = Arc::new(correct_visibility(&snapshot, &snapshot.tables).boxed().await?);
         }
         if snapshot.tables.values().any(|table| !table.is_hidden && table.lacks_sql_types()) {
-            let (_, newest_tables) = self.fetch_newest_tables().await?;
+            let (.., newest_tables) = self.fetch_newest_tables().await?;
             snapshot.tables = Arc::new(add_sql_types(&snapshot, &snapshot.tables, &newest_tables).boxed().await?);
         }
         Ok(snapshot)
     }
 
-    async fn fetch_newest_tables(&self) -> Result<(Lsn, Arc<Tables>)> {
+    /// Returns the position to read, its schema position and its tables.
+    async fn fetch_newest_tables(&self) -> Result<(Lsn, Lsn, Arc<Tables>)> {
         let position = self.client.fetch_read_position().await?;
         let (schema_lsn, tables) = self.cached_tables.lock().clone();
         // With no commit above the watermark, reading at the watermark spares the page servers.
@@ -93,7 +103,7 @@ impl SnapshotSource {
             _ => lsn,
         };
         if schema_lsn == position.schema_lsn {
-            return Ok((choose_lsn(position.commit_lsn, position.lsn), tables));
+            return Ok((choose_lsn(position.commit_lsn, position.lsn), schema_lsn, tables));
         }
         let mut state = self.client.fetch_control_state().await?;
         // A deposed leader may answer with an older state, which a read position cannot be.
@@ -102,7 +112,7 @@ impl SnapshotSource {
         }
         let tables = Arc::new(state.tables);
         *self.cached_tables.lock() = (state.schema_lsn, tables.clone());
-        Ok((choose_lsn(state.commit_lsn, state.lsn), tables))
+        Ok((choose_lsn(state.commit_lsn, state.lsn), state.schema_lsn, tables))
     }
 
     async fn open_history(&self, lsn: Lsn) -> Result<(Tables, View)> {

@@ -5,7 +5,7 @@ use crate::interval::Interval;
 use crate::kernel::Parse;
 use crate::numeric::Numeric;
 use crate::text::reject_input;
-use crate::time_zone::Zone;
+use crate::time_zone::{SessionZone, Zone};
 use crate::{Result, Type, bail};
 
 /// 24 November 4714 BC and 31 December 5874897.
@@ -113,12 +113,14 @@ pub(crate) fn subtract_timestamps(left: i64, right: i64) -> Result<Interval> {
 }
 
 /// Subtracts field by field. A missing day is borrowed from the month of the earlier timestamp.
-pub(crate) fn compute_age(later: i64, earlier: i64) -> Result<Interval> {
+pub(crate) fn compute_age(later: i64, earlier: i64, zone: Option<&Zone>) -> Result<Interval> {
     if is_infinite(later) || is_infinite(earlier) {
         return subtract_timestamps(later, earlier);
     } else if later < earlier {
-        return compute_age(earlier, later)?.negate_value();
+        return compute_age(earlier, later, zone)?.negate_value();
     }
+    let convert_to_local = |utc| zone.map_or(Ok(utc), |zone| zone.convert_to_local(utc));
+    let (later, earlier) = (convert_to_local(later)?, convert_to_local(earlier)?);
     let [end, start] = [later, earlier].map(|timestamp| CivilDate::from_days(timestamp.div_euclid(DAY)));
     let mut months = 12 * (end.year - start.year) + end.month - start.month;
     let mut rest = (end.day - start.day) * DAY + later.rem_euclid(DAY) - earlier.rem_euclid(DAY);
@@ -311,7 +313,7 @@ pub fn parse_time(text: &str) -> Result<i64> {
 
 fn parse_zone_suffix(text: &str) -> Option<Zone> {
     let Some(digits) = text.strip_prefix(['+', '-']) else {
-        return Zone::parse_text(if text.is_empty() { "UTC" } else { text }).ok();
+        return Zone::parse_text(text).ok();
     };
     let offset = match parse_digits(digits, 4..=4) {
         Some(_) => parse_clock(&format!("{}:{}", &digits[..2], &digits[2..])),
@@ -322,7 +324,7 @@ fn parse_zone_suffix(text: &str) -> Option<Zone> {
 }
 
 /// Parses ISO 8601 with an optional `BC`, into the date, the time of day and the zone.
-fn parse_fields(text: &str, target: Type) -> Result<(i32, i64, Zone)> {
+fn parse_fields(text: &str, target: Type) -> Result<(i32, i64, Option<Zone>)> {
     let lowercase = text.trim_ascii().to_ascii_lowercase();
     let special_date = match lowercase.as_str() {
         "infinity" | "+infinity" => Some(i32::MAX),
@@ -331,7 +333,7 @@ fn parse_fields(text: &str, target: Type) -> Result<(i32, i64, Zone)> {
         _ => None,
     };
     if let Some(date) = special_date {
-        return Ok((date, 0, Zone::from_offset(0)?));
+        return Ok((date, 0, Some(Zone::from_offset(0)?)));
     }
     let (rest, era_sign) = lowercase.strip_suffix(" bc").map_or((&*lowercase, 1), |rest| (rest, -1));
     let (date, rest) = rest.split_once([' ', 't']).unwrap_or((rest, "0:0"));
@@ -344,7 +346,11 @@ fn parse_fields(text: &str, target: Type) -> Result<(i32, i64, Zone)> {
         };
         let date =
             make_date(era_sign * parse_digits(year, 4..=7)?, parse_digits(month, 1..=2)?, parse_digits(day, 1..=2)?);
-        Some((date, parse_time(clock).ok()?, parse_zone_suffix(zone.trim_start_matches(' '))?))
+        let zone = match zone.trim_start_matches(' ') {
+            "" => None,
+            suffix => Some(parse_zone_suffix(suffix)?),
+        };
+        Some((date, parse_time(clock).ok()?, zone))
     };
     let (date, time, zone) = parse_parts().ok_or_else(|| reject_input(target, text))?;
     Ok((date?, time, zone))
@@ -358,5 +364,12 @@ pub fn parse_date(text: &str) -> Result<i32> {
 pub fn parse_timestamp(text: &str, target: Type) -> Result<i64> {
     let (date, time, zone) = parse_fields(text, target)?;
     let local = combine_date_and_time(date, time)?;
-    if target == Type::TimestampTz { zone.convert_to_utc(local) } else { Ok(local) }
+    zone.filter(|_| target == Type::TimestampTz).map_or(Ok(local), |zone| zone.convert_to_utc(local))
+}
+
+pub(crate) fn parse_zoned_timestamp(text: &str, session: &SessionZone) -> Result<i64> {
+    let (date, time, zone) = parse_fields(text, Type::TimestampTz)?;
+    session
+        .check_abbreviation(zone.as_ref().unwrap_or(&session.zone))?
+        .convert_to_utc(combine_date_and_time(date, time)?)
 }

@@ -65,7 +65,7 @@ impl Parse for DateTimeTemplate {
             let [number, name, unsupported] = [NUMBER_KEYWORDS, NAME_KEYWORDS, UNSUPPORTED_KEYWORDS]
                 .map(|keywords| find_keyword(unprefixed, keywords));
             let keyword_length = number.len().max(name.len());
-            if !unsupported.is_empty() || (keyword_length == 0 && !is_padded) {
+            if !unsupported.is_empty() || (!is_padded && (keyword_length == 0 || name == "OF")) {
                 bail!(Unsupported, "the pattern at \"{rest:.20}\" in the template \"{template:.100}\"");
             } else if character == '"' {
                 let (quoted, after) = rest[1..].split_once('"').unwrap_or((&rest[1..], ""));
@@ -134,15 +134,26 @@ fn get_name(keyword: &str, date: CivilDate, time: i64) -> (&'static str, usize) 
         "AM" | "PM" => (["AM", "PM"][half_day], 0),
         "A.M." | "P.M." => (["A.M.", "P.M."][half_day], 0),
         "AD" | "BC" => (if date.year > 0 { "AD" } else { "BC" }, 0),
-        "A.D." | "B.C." => (if date.year > 0 { "A.D." } else { "B.C." }, 0),
-        "TZM" => ("00", 0),
-        _ => ("+00", 0),
+        _ => (if date.year > 0 { "A.D." } else { "B.C." }, 0),
     }
+}
+
+/// Returns `None` if `keyword` does not describe the time zone.
+fn format_zone_field(keyword: &str, zone_name: &str, offset_seconds: i32) -> Option<String> {
+    let sign = if offset_seconds < 0 { '-' } else { '+' };
+    let (hours, minutes) = (offset_seconds.abs() / 3600, offset_seconds.abs() / 60 % 60);
+    Some(match keyword {
+        "TZ" => zone_name.to_owned(),
+        "OF" if minutes != 0 => format!("{sign}{hours:02}:{minutes:02}"),
+        "OF" | "TZH" => format!("{sign}{hours:02}"),
+        "TZM" => format!("{minutes:02}"),
+        _ => return None,
+    })
 }
 
 impl DateTimeTemplate {
     /// Returns `None` for an infinite timestamp or an empty template.
-    pub fn format_timestamp(&self, timestamp: i64, zone_name: &str) -> Option<String> {
+    pub fn format_timestamp(&self, timestamp: i64, zone_name: &str, offset_seconds: i32) -> Option<String> {
         let time = get_time(timestamp).filter(|_| !self.0.is_empty())?;
         let date = CivilDate::from_days(timestamp.div_euclid(DAY));
         let mut output = String::new();
@@ -162,7 +173,9 @@ impl DateTimeTemplate {
                     }
                 }
                 Item::Name { keyword, is_padded, is_lowercase } => {
-                    let (name, width) = if keyword == "TZ" { (zone_name, 0) } else { get_name(keyword, date, time) };
+                    let zone_field = format_zone_field(keyword, zone_name, offset_seconds);
+                    let (name, width) =
+                        zone_field.as_deref().map_or_else(|| get_name(keyword, date, time), |field| (field, 0));
                     write!(output, "{name:0$}", if is_padded { width } else { 0 }).ok()?;
                     if is_lowercase {
                         output[start..].make_ascii_lowercase();

@@ -198,6 +198,7 @@ pub(crate) mod readers {
     pub(crate) type Numeric = Parsed<crate::numeric::Numeric>;
     pub(crate) type Unit = Parsed<crate::calendar::Unit>;
     pub(crate) type Zone = Parsed<crate::time_zone::Zone>;
+    pub(crate) type SessionZone = Parsed<crate::time_zone::SessionZone>;
     pub(crate) type Pattern = Parsed<crate::pattern::Pattern>;
     pub(crate) type DateTimeTemplate = Parsed<crate::datetime_template::DateTimeTemplate>;
     pub(crate) type NumberTemplate = Parsed<crate::number_template::NumberTemplate>;

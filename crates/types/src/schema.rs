@@ -61,6 +61,10 @@ pub struct SqlType {
 }
 
 impl SqlType {
+    pub fn get_unqualified_name(&self) -> &str {
+        self.name.rsplit_once('.').map_or(&self.name, |(_, name)| name)
+    }
+
     /// Returns the PostgreSQL type that corresponds to `column_type`, for a table that PostgreSQL did not create.
     pub fn for_column_type(column_type: ColumnType) -> Self {
         let (oid, name) = match column_type {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use waterline_protocol::analytics::Tables;
 use waterline_types::{Result, SqlType, TableDescriptor};
 
-use super::{CatalogRow, NAME_OFFSET, PG_CLASS, RowSource, fetch_database, get_storage_id, scan_catalog};
+use super::{CatalogRow, NAME_OFFSET, PG_CLASS, PG_NAMESPACE, RowSource, fetch_database, get_storage_id, scan_catalog};
 
 // Each catalog's OID is followed by the offsets of its columns.
 const PG_ATTRIBUTE: u32 = 1249;
@@ -20,7 +20,6 @@ const TYPTYPE: usize = 79;
 const TYPELEM: usize = 92;
 const TYPBASETYPE: usize = 132;
 const TYPTYPMOD: usize = 136;
-const PG_NAMESPACE: u32 = 2615;
 const PG_COLLATION: u32 = 3456;
 const COLLPROVIDER: usize = 76;
 const COLLISDETERMINISTIC: usize = 77;

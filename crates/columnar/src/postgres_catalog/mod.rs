@@ -1,6 +1,7 @@
 //! Reads the system table that holds the rows of PostgreSQL's catalogs. It lacks the built-in rows that never changed.
 
 mod column_types;
+mod text_array;
 mod visibility;
 
 use std::ffi::CStr;
@@ -17,7 +18,8 @@ use crate::{Projection, View};
 /// Its keys start with the OIDs of the database and the catalog. A row holds a format version and a heap tuple.
 const CATALOG_ROWS: TableId = TableId(1);
 const FORMAT_VERSION: i64 = 1;
-const PG_CLASS: u32 = 1259;
+pub const PG_NAMESPACE: u32 = 2615;
+pub const PG_CLASS: u32 = 1259;
 const RELFILENODE: usize = 88;
 const PG_DATABASE: u32 = 1262;
 const DEFAULT_DATABASE_OID: u32 = 5;

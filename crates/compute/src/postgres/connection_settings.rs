@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, bail};
 use rustix::process::{Resource, getrlimit};
 use waterline_protocol::NodeContext;
-use waterline_protocol::config::{TlsConfig, split_address};
+use waterline_protocol::config::{TlsConfig, find_setting, split_address};
 
 const DEFAULT_MAX_SESSION_COUNT: usize = 50_000;
 /// A session that cannot share a backend needs its own, so a higher `max_connections` raises their number up to this.
@@ -89,18 +89,4 @@ impl ConnectionSettings {
                 .is_some_and(|name| name.eq_ignore_ascii_case("TLSv1.3")),
         })
     }
-}
-
-/// Returns the value in the last of the `postgresql.conf` lines that sets `name`. Escapes in it are not decoded.
-pub fn find_setting<'a>(lines: &'a [String], name: &str) -> Option<&'a str> {
-    lines.iter().flat_map(|line| line.lines()).rev().find_map(|line| {
-        let is_separator = |character: char| character == '=' || character.is_whitespace();
-        let (_, value) =
-            line.trim_start().split_once(is_separator).filter(|(key, _)| key.eq_ignore_ascii_case(name))?;
-        let value = value.trim_start_matches(is_separator);
-        match value.strip_prefix('\'') {
-            Some(quoted_value) => quoted_value.split('\'').next(),
-            None => value.split('#').next().map(str::trim_end),
-        }
-    })
 }

@@ -2,8 +2,9 @@
 
 use anyhow::Context;
 use waterline_protocol::NodeContext;
+use waterline_protocol::config::find_setting;
 
-use super::connection_settings::{ConnectionSettings, find_setting};
+use super::connection_settings::ConnectionSettings;
 use super::{GATEWAY_SOCKET_FILE, Installation};
 
 pub const CA_CERTIFICATE_FILE: &str = "ca.crt";

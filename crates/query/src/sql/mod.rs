@@ -26,7 +26,7 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::scalar::ScalarValue;
 use pg_query::{Node, NodeEnum};
-use waterline_scalar::{Type, bail};
+use waterline_scalar::{Function, Type, bail, find_zoned_function};
 
 use self::collation::Collations;
 use self::limits::Budget;
@@ -35,6 +35,7 @@ use self::relation::{CommonTable, SharedPlans};
 use self::results::{ResultColumns, ResultFormat};
 use self::scope::Scope;
 pub use self::udf::is_fallible;
+use self::value::{Value, apply_function};
 use crate::catalog::Catalog;
 use crate::engine::Strategy;
 
@@ -87,6 +88,9 @@ pub fn bind_statement(
     format: ResultFormat,
     strategy: Strategy,
 ) -> Result<(LogicalPlan, ResultColumns)> {
+    if let Some(setting) = &catalog.settings.unsupported_setting {
+        bail!(Unsupported, "{setting}");
+    }
     let create_binder = |parameter_types, type_names| Binder {
         catalog,
         parameters,
@@ -143,6 +147,26 @@ pub fn is_missing_parameter(error: &DataFusionError) -> bool {
 }
 
 impl Binder<'_> {
+    fn is_in_utc(&self) -> bool {
+        self.catalog.settings.time_zone.is_none()
+    }
+
+    /// Every call of a function that may depend on the session's time zone passes through here.
+    fn apply_in_time_zone(
+        &self,
+        function: &'static Function,
+        mut arguments: Vec<Value>,
+        result_type: Type,
+    ) -> Result<Value> {
+        if let Some(time_zone) = &self.catalog.settings.time_zone
+            && let Some(zoned_function) = find_zoned_function(function)
+        {
+            arguments.push(Value::from_text(time_zone, Type::Text));
+            return apply_function(zoned_function, arguments, result_type);
+        }
+        apply_function(function, arguments, result_type)
+    }
+
     fn describe_type(&self, sql_type: Type) -> String {
         match sql_type {
             Type::Enum(_) | Type::Opaque(_) => self.type_names[&sql_type].to_string(),

@@ -1,4 +1,4 @@
-//! Date and time functions. The session's time zone is UTC, so both timestamp types compute alike.
+//! Date and time functions. These are for the time zone UTC, where both timestamp types compute alike.
 
 use crate::calendar::{DAY, SECOND};
 use crate::datetime::*;
@@ -28,13 +28,13 @@ define_functions! {
     "+"(interval: Interval, timestamp: Timestamp) -> Timestamp = add_interval(timestamp, interval)?;
     "-"(timestamp: Timestamp, interval: Interval) -> Timestamp = add_interval(timestamp, interval.negate_value()?)?;
     "-"(left: Timestamp, right: Timestamp) -> Interval = subtract_timestamps(left, right)?;
-    "age"(left: Timestamp, right: Timestamp) -> Interval = compute_age(left, right)?;
+    "age"(left: Timestamp, right: Timestamp) -> Interval = compute_age(left, right, None)?;
 
     "+"(timestamp: TimestampTz, interval: Interval) -> TimestampTz = add_interval(timestamp, interval)?;
     "+"(interval: Interval, timestamp: TimestampTz) -> TimestampTz = add_interval(timestamp, interval)?;
     "-"(timestamp: TimestampTz, interval: Interval) -> TimestampTz = add_interval(timestamp, interval.negate_value()?)?;
     "-"(left: TimestampTz, right: TimestampTz) -> Interval = subtract_timestamps(left, right)?;
-    "age"(left: TimestampTz, right: TimestampTz) -> Interval = compute_age(left, right)?;
+    "age"(left: TimestampTz, right: TimestampTz) -> Interval = compute_age(left, right, None)?;
 
     "+"(left: Interval, right: Interval) -> Interval = left.add_value(right)?;
     "-"(left: Interval, right: Interval) -> Interval = left.add_value(right.negate_value()?)?;
@@ -90,8 +90,9 @@ define_functions! {
     "make_date"(year: Int4, month: Int4, day: Int4) -> Date = make_date(year.into(), month.into(), day.into())?;
     "to_timestamp"(seconds: Float8) -> TimestampTz = convert_epoch_seconds(seconds)?;
     "to_date"(text: Text, template: DateTimeTemplate) -> Date = template.parse_date(text)?;
-    "to_char"(timestamp: Timestamp, template: DateTimeTemplate) -> Text = template.format_timestamp(timestamp, "");
-    "to_char"(timestamp: TimestampTz, template: DateTimeTemplate) -> Text = template.format_timestamp(timestamp, "UTC");
+    "to_char"(timestamp: Timestamp, template: DateTimeTemplate) -> Text = template.format_timestamp(timestamp, "", 0);
+    "to_char"(timestamp: TimestampTz, template: DateTimeTemplate) -> Text =
+        template.format_timestamp(timestamp, "UTC", 0);
     "to_char"(interval: Interval, template: Text) -> Text;
 }
 

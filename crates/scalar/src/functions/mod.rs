@@ -6,6 +6,7 @@ mod generic;
 mod json;
 mod numbers;
 mod strings;
+mod zoned;
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
@@ -40,4 +41,13 @@ pub fn find_function(name: &str, parameter_types: &[Type]) -> Option<&'static Fu
         .iter()
         .copied()
         .find(|function| function.parameter_types.iter().copied().eq(erased_types.clone()))
+}
+
+/// If `function` depends on the session's time zone, returns its variant that takes that zone as the last argument.
+pub fn find_zoned_function(function: &Function) -> Option<&'static Function> {
+    zoned::FUNCTIONS.iter().find(|zoned| {
+        zoned.names == function.names
+            && zoned.result_type == function.result_type
+            && zoned.parameter_types.split_last().is_some_and(|(_, types)| types == function.parameter_types)
+    })
 }

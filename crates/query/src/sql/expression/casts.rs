@@ -7,13 +7,16 @@ use super::decimals::{
     apply_numeric_modifier, convert_integer, fits_decimal, generalize_decimal, parse_numeric_constant, widen_decimal,
 };
 use crate::sql::syntax::{get_child, get_integer, get_object_name};
-use crate::sql::value::{Value, apply_function, call_exact};
+use crate::sql::value::{Value, call_exact};
 use crate::sql::{Binder, Result};
 
 const INET: Type = Type::Opaque(869);
 /// The types whose cast to text is not their stored text: `"char"`, `cidr`, and the arrays of `reg*` and `aclitem`.
 const OTHER_TEXT_OIDS: [u32; 15] =
     [18, 650, 1008, 1033, 1034, 2207, 2208, 2209, 2210, 2211, 3735, 3770, 4090, 4097, 4192];
+/// The arrays, ranges and multiranges of `timestamptz`, whose stored text is in UTC. A user's type may contain one too.
+const ZONED_TEXT_OIDS: [u32; 5] = [1185, 3910, 3911, 4534, 6153];
+const FIRST_USER_OID: u32 = 16384;
 
 /// A literal that nothing else gives a type is text.
 pub fn resolve_unknown(value: Value) -> Value {
@@ -138,7 +141,7 @@ impl Binder<'_> {
                 call_exact("$decimal_to_float", [value, Value::from_int4(bounds.scale as i32)])?
             }
             _ if let Some(function) = list_overloads("$cast").iter().find(is_direct) => {
-                apply_function(function, vec![generalize_decimal(value)?], target)?
+                self.apply_in_time_zone(function, vec![generalize_decimal(value)?], target)?
             }
             (Int4 | Float4 | Float8 | Decimal(_) | Numeric(_) | Text, Int2 | Int4) | (Int2 | Int4, Float4 | Float8) => {
                 self.cast_value(value, Int8)?
@@ -160,7 +163,16 @@ impl Binder<'_> {
     pub(super) fn format_value(&mut self, value: Value) -> Result<Value> {
         let value = generalize_decimal(value)?;
         match value.sql_type {
-            sql_type if find_function("$output", &[sql_type]).is_some() => call_exact("$output", [value]),
+            sql_type if let Some(function) = find_function("$output", &[sql_type]) => {
+                self.apply_in_time_zone(function, vec![value], Type::Text)
+            }
+            Type::Opaque(oid) if !self.is_in_utc() && (ZONED_TEXT_OIDS.contains(&oid) || oid >= FIRST_USER_OID) => {
+                bail!(
+                    Unsupported,
+                    "a cast from {} to text outside the time zone UTC",
+                    self.describe_type(value.sql_type)
+                )
+            }
             Type::Opaque(oid) if !OTHER_TEXT_OIDS.contains(&oid) => Ok(value.relabel_as(Type::Text)),
             Type::Money | Type::Oid | Type::Opaque(_) => {
                 bail!(Unsupported, "a cast from {} to text", self.describe_type(value.sql_type))

@@ -124,6 +124,8 @@ impl Binder<'_> {
             || constant.get_constant().is_none()
             || other.get_constant().is_some()
             || !is_exact(operand_type)
+            // Around a change of the zone's offset, local times and instants have different orders.
+            || constant.sql_type == Type::TimestampTz && !self.is_in_utc()
         {
             return None;
         }

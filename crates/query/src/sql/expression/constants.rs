@@ -69,7 +69,8 @@ impl Binder<'_> {
 
     pub(super) fn get_current_time(&mut self, sql_type: Type) -> Result<Value> {
         let now = ScalarValue::TimestampMicrosecond(Some(self.start_time), None);
-        self.cast_value(Value::new(lit(now), Type::Timestamp), sql_type)
+        let now = now.cast_to(&Type::TimestampTz.to_arrow_type())?;
+        self.cast_value(Value::new(lit(now), Type::TimestampTz), sql_type)
     }
 
     pub(super) fn bind_value_function(&mut self, function: &SqlValueFunction) -> Result<Value> {

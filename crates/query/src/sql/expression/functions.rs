@@ -114,7 +114,7 @@ impl Binder<'_> {
             Type::Numeric(_) => Type::Numeric(estimate_result_bounds(name, &converted)),
             other => other,
         };
-        apply_function(function, converted, result_type)
+        self.apply_in_time_zone(function, converted, result_type)
     }
 
     fn join_texts(&mut self, separator: Value, values: Vec<Value>) -> Result<Value> {

@@ -327,7 +327,10 @@ impl Binder<'_> {
         let microseconds_type = Type::Decimal(Bounds::new(30, 0));
         let is_temporal = matches!(key_type, Type::Date | Type::Timestamp | Type::TimestampTz);
         let key = if is_temporal {
-            let mut timestamp = self.cast_value(key, Type::Timestamp)?;
+            let mut timestamp = match key_type {
+                Type::TimestampTz => call_exact("timezone", [Value::from_text("UTC", Type::Text), key])?,
+                _ => self.cast_value(key, Type::Timestamp)?,
+            };
             // An offset does not move an infinity, so in PostgreSQL even these frames contain the current row.
             if options & (START_OFFSET_FOLLOWING | START_OFFSET_PRECEDING << 1) != 0 {
                 timestamp = call_exact("$check_frame_key", [timestamp])?;
@@ -341,10 +344,12 @@ impl Binder<'_> {
             let offset = self.bind_expression(offset)?;
             values.push(if is_temporal {
                 let interval = self.coerce_value(offset, Type::Interval)?;
-                if let Some(ScalarValue::IntervalMonthDayNano(Some(fields))) = interval.get_constant()
-                    && fields.months != 0
-                {
-                    bail!(Unsupported, "a RANGE offset in months or years");
+                if let Some(ScalarValue::IntervalMonthDayNano(Some(fields))) = interval.get_constant() {
+                    if fields.months != 0 {
+                        bail!(Unsupported, "a RANGE offset in months or years");
+                    } else if fields.days != 0 && key_type == Type::TimestampTz && !self.is_in_utc() {
+                        bail!(Unsupported, "a RANGE offset in days on a timestamptz outside the time zone UTC");
+                    }
                 }
                 call_typed("$microseconds", [interval], microseconds_type)?
             } else {

@@ -14,7 +14,7 @@ use datafusion::physical_plan::streaming::PartitionStream;
 use datafusion::scalar::ScalarValue;
 use waterline_scalar::datetime::add_interval;
 use waterline_scalar::interval::Interval;
-use waterline_scalar::{Type, bail};
+use waterline_scalar::{SessionZone, Type, bail};
 
 use super::set_operations::project_operand;
 use crate::sql::plan::{build_schema, create_column};
@@ -42,6 +42,8 @@ struct Series {
     schema: SchemaRef,
     /// The first value, the inclusive end and the step. `None` if any of them is NULL.
     range: Option<(i64, i64, Step)>,
+    /// Set for a series of `timestamptz` outside UTC.
+    time_zone: Option<SessionZone>,
 }
 
 impl PartitionStream for Series {
@@ -50,10 +52,18 @@ impl PartitionStream for Series {
     }
 
     fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let mut values = self.range.into_iter().flat_map(|(start, end, step)| {
+        let range = self.range.map(|range| (range, self.time_zone.clone()));
+        let mut values = range.into_iter().flat_map(|((start, end, step), time_zone)| {
             let values = std::iter::successors(Some(Ok(start)), move |value| match step {
                 Step::Integer(step) => value.as_ref().ok()?.checked_add(step).map(Ok),
-                Step::Interval(step) => Some(add_interval(*value.as_ref().ok()?, step)),
+                Step::Interval(step) => {
+                    let value = *value.as_ref().ok()?;
+                    Some(
+                        time_zone
+                            .as_ref()
+                            .map_or_else(|| add_interval(value, step), |zone| zone.add_interval(value, step)),
+                    )
+                }
             });
             let past_end = step.get_sign().cmp(&0);
             values.take_while(move |value| !value.as_ref().is_ok_and(|value| value.cmp(&end) == past_end))
@@ -116,7 +126,9 @@ impl Binder<'_> {
         };
         let columns = [Value::new(create_column("generate_series"), sql_type)];
         let schema = Arc::new(build_schema(&columns));
-        let table = StreamingTable::try_new(schema.clone(), vec![Arc::new(Series { schema, range })])?;
+        let time_zone = self.catalog.settings.time_zone.as_deref().filter(|_| sql_type == Type::TimestampTz);
+        let time_zone = time_zone.map(SessionZone::parse_setting).transpose()?;
+        let table = StreamingTable::try_new(schema.clone(), vec![Arc::new(Series { schema, range, time_zone })])?;
         let scan = LogicalPlanBuilder::scan("generate_series", provider_as_source(Arc::new(table)), None)?.build()?;
         let scanned_columns = scan.schema().columns().into_iter().map(Expr::Column).collect();
         let plan = project_operand(scan, &columns, scanned_columns)?;
