@@ -1,4 +1,4 @@
-# In ClickHouse a correlated count of no rows is NULL (open)
+# In ClickHouse a correlated count of no rows is NULL
 
 Found by a model that tested clients and connectors.
 
@@ -11,3 +11,5 @@ Found by a model that tested clients and connectors.
   - `allow_correlated_subqueries = 0` gives an error instead, but it disables correlated subqueries as a whole, and `NOT EXISTS` is right today.
 - **Workaround.** `NOT EXISTS`, or `coalesce((SELECT count(*) ...), 0)`. Through the catalog, the latter matched PostgreSQL for all of 20,000 orders; the bare count differed for 19,000.
 - **Test.** `tests/regressions/test_clickhouse_correlated_count_is_null.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two.

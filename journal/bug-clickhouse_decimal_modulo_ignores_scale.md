@@ -1,4 +1,4 @@
-# ClickHouse's `%` ignores the scale of a decimal (open)
+# ClickHouse's `%` ignores the scale of a decimal
 
 Found by a model that tested clients and connectors.
 
@@ -10,3 +10,5 @@ Found by a model that tested clients and connectors.
   - A `Float64` column corrects both filters, but makes amounts inexact: `19.99 % 1` is 0.9899999999999984.
 - **Workaround.** Give both operands one scale. Through the catalog, `amount::decimal(18,4) % 100::decimal(18,4)` matched PostgreSQL for all of 20,000 positive and negative amounts, on `numeric(12,2)` and plain `numeric`. `% 100.00` is no workaround: it differed for 18,238.
 - **Test.** `tests/regressions/test_clickhouse_decimal_modulo_ignores_scale.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two.

@@ -1,4 +1,4 @@
-# ClickHouse's `>` misses NaN (open)
+# ClickHouse's `>` misses NaN
 
 Taken from the project's known issues.
 
@@ -7,3 +7,5 @@ Taken from the project's known issues.
 - **Rejected.** Storing infinity for NaN would change a plain SELECT. Refusing the column would end queries that are right.
 - **Second attempt.** [Other settings and dialects](bug-clickhouse_in_list_misses_decimals.md) change nothing.
 - **Test.** `tests/regressions/test_clickhouse_nan_comparison.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two.

@@ -1,6 +1,6 @@
 # ClickHouse's NULL settings change two other results
 
-Found by a model that tested the follow-up fixes of engines' settings and verify. Open.
+Found by a model that tested the follow-up fixes of engines' settings and verify.
 
 **Symptom.** `count(*) > ALL (an empty subquery)` returns no rows, and `concat` with an unmatched column of an outer join is NULL. Both matched PostgreSQL with the settings of a0916a8.
 
@@ -17,6 +17,8 @@ Found by a model that tested the follow-up fixes of engines' settings and verify
 | `concat` with an unmatched count or table column | Wrong | Wrong |
 | `coalesce` or `\|\|` with an unmatched constant label | Right | Wrong |
 
-**Why the settings stay.** No value of either is right for all rows of the table. Aggregates of no rows, and `coalesce` or `IS NULL` after an outer join, are in more ordinary reports.
+**Why the settings stayed at first.** No value of either is right for all rows of the table. Aggregates of no rows, and `coalesce` or `IS NULL` after an outer join, are in more ordinary reports.
 
 **Test.** `tests/regressions/test_clickhouse_null_settings_change_reports.py`.
+
+**Resolution.** The printed settings were the cause, and [are gone](engine-dialects.md). The test compares the result with plain Parquet.

@@ -1,4 +1,4 @@
-# Products of `numeric` columns overflow in ClickHouse (open)
+# Products of `numeric` columns overflow in ClickHouse
 
 Found by a model that tested the fixes of the catalog.
 
@@ -18,7 +18,17 @@ Found by a model that tested the fixes of the catalog.
 
 - **Settings.** `decimal_check_overflow`, `compile_expressions` and `sql_compatible_division_for_integers` change no count. A precision of 39 or 50 behaves as 76. A SQL function cannot replace `multiply`.
 - **Without Waterline.** 500000³ and `6 / (a * b)` are equally wrong on ClickHouse's own MergeTree table. Each of its 1,050 boolean settings was inverted in turn, and none gave PostgreSQL's result.
-- **Decision.** The type stays. Scale 9 gets all three expressions right, but changes values in a plain `SELECT`. Scale 26 turns the overflow of three factors into an error, but also refuses small products, `a * b / c` and `sum(a * b) / sum(b)`, which are right now, and it keeps the wrong quotient. The earlier `Decimal(38,18)` was wrong even for `2000 * 50`.
-- **Not tried.** The smallest scale that a table's values need. The catalog would need that statistic for each file, and one value with 20 digits would bring the bug back.
+- **First decision.** The type stayed. Scale 9 gets all three expressions right, but changes values in a plain `SELECT`. Scale 26 turns the overflow of three factors into an error, but also refuses small products, `a * b / c` and `sum(a * b) / sum(b)`, which are right now, and it keeps the wrong quotient. The earlier `Decimal(38,18)` was wrong even for `2000 * 50`.
+- **Not tried then.** The smallest scale that a table's values need. The catalog would need that statistic for each file, and one value with 20 digits would bring the bug back.
 - **Second attempt.** [Other settings and dialects](bug-clickhouse_in_list_misses_decimals.md) change nothing. `WITH (x, y) -> multiplyDecimal(x, y) AS multiply` corrects both expressions, but each statement must include it.
-- **Tests.** `tests/regressions/test_clickhouse_numeric_product_overflows.py` and `test_clickhouse_division_by_numeric_product.py`, marked xfail. docs/types.md has the limits and the functions that avoid them.
+- **Tests.** `tests/regressions/test_clickhouse_numeric_product_overflows.py` and `test_clickhouse_division_by_numeric_product.py`.
+
+## Fix
+
+The only wrong result of `Decimal(76,9)` was a value that lost digits, so that case is now refused. From format 4 a file's descriptor has the largest scale that a
+value of each wide decimal needs. Defaults and manifest bounds are rescaled too. Serving the declared type would equal plain Parquet, but there `20 * 20` gives 59.7 at
+scale 18. A scale that follows the values would change a quotient's digits with the data.
+
+- **Limit.** 256 bits still end: `600000 / (a * b * b * b)` and 500000⁶ are wrong, as on ClickHouse's own `Decimal(76,9)`. A quotient has 9 digits instead of 20.
+- **Cost.** One 128-bit remainder for each written value of a wide decimal, and 1 or 2 bytes for each column of a file in the manifest. Files of earlier formats with such a
+  column are rewritten once. A column that stores an unrounded quotient is refused to ClickHouse.

@@ -7,3 +7,5 @@ Found by a model that tested analytics.
 - **Fix.** The printed settings set `session_timezone` to UTC.
 - **Cost.** None. Each ClickHouse session must run the settings.
 - **Test.** `tests/regressions/test_clickhouse_time_zone.py`
+
+**Second fix.** A session without the printed setting still shifted the values. The catalog now shows ClickHouse a `timestamp` as `timestamptz`, which it reads as UTC, and the setting is gone.

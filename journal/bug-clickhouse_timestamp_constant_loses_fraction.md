@@ -1,4 +1,4 @@
-# ClickHouse drops the fraction of a timestamp constant (open)
+# ClickHouse drops the fraction of a timestamp constant
 
 Found by a model that tested clients and connectors.
 
@@ -11,3 +11,5 @@ Found by a model that tested clients and connectors.
   - A `DateTime64(9)` column gives the same rows, and a `String` fails. A `DateTime` column gives the right rows for this filter, but loses the fraction of every value.
 - **Workaround.** An untyped string, or `'...'::timestamp(6)`. Through the catalog, both matched PostgreSQL for all of 20,000 rows, on `timestamp` and `timestamptz`; the typed literal differed for 999.
 - **Test.** `tests/regressions/test_clickhouse_timestamp_constant_loses_fraction.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two.

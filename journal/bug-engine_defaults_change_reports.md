@@ -1,4 +1,4 @@
-# The engines' defaults changed reports (open for integer division and aliases)
+# The engines' defaults changed reports
 
 Found by a model that tested the fixes of analytics and verify.
 
@@ -11,3 +11,5 @@ Found by a model that tested the fixes of analytics and verify.
 - **Also open,** as the finder saw them, without a test. DuckDB: SIMILAR TO takes `%` literally. ClickHouse: NOT IN of a subquery with NULL returns rows, also with `transform_null_in`; a decimal quotient has the dividend's scale; `length` and `upper` work on bytes; NULL is last under DESC. ClickHouse and Polars: integer division, and a cast of `numeric` to integer truncates.
 - **Cost.** Users must run `waterline connect` again. The settings apply to every table of the session, and the changelog has the steps for queries that relied on the defaults. Speed was not measured.
 - **Test.** `tests/regressions/test_engine_defaults_change_reports.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two. The printed remedy was removed.

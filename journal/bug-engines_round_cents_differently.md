@@ -1,4 +1,4 @@
-# Engines round cents differently (open)
+# Engines round cents differently
 
 Found by a model that tested clients and connectors.
 
@@ -31,3 +31,5 @@ Found by a model that tested clients and connectors.
 The finder also saw once, without a test, that Trino's `avg` and decimal quotients keep only the operands' scale. No fix was tried for that.
 
 **Test.** `tests/regressions/test_engines_round_cents_differently.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two.

@@ -1,4 +1,4 @@
-# Iceberg engines order enums and collated text by bytes (open)
+# Iceberg engines order enums and collated text by bytes
 
 Taken from the project's own docs.
 
@@ -7,3 +7,5 @@ Taken from the project's own docs.
 - **Rejected.** Storing a sort key or an ordinal instead of the text would change a plain SELECT and every equality.
 - **Second attempt.** A temporary DuckDB view with a cast to an enum and `COLLATE` orders both correctly. But printed settings would have to list every table and label, and after a new label even `SELECT *` fails with a stored copy of them.
 - **Test.** `tests/regressions/test_iceberg_order_of_enums_and_collations.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two.

@@ -1,4 +1,4 @@
-# In Polars a difference of dates is not a number of days (open)
+# In Polars a difference of dates is not a number of days
 
 Found by a model that tested clients and connectors.
 
@@ -8,3 +8,5 @@ Found by a model that tested clients and connectors.
 - **Replacing `Expr.__sub__`** with one that returns days, tried through the catalog. It corrects the Python expression, but SQL does not call it and still selects 19,800. It also breaks filters that are right today: `> timedelta(30)` selects nothing, and `.dt.total_days()` fails.
 - **Workaround.** `paid_on > issued_on + INTERVAL '30 days'`, or in Python `.dt.total_days() > 30`. Both matched PostgreSQL on the 20,000 rows.
 - **Test.** `tests/regressions/test_polars_date_difference_is_not_days.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two.

@@ -8,3 +8,5 @@ Found by a model while it fixed [NOT IN](bug-pyiceberg_not_in_returns_nulls.md).
 - **Also fixed.** `= 'Infinity'` on a `real`, and IN with a zero of the other sign.
 - **Cost.** Users must run `waterline connect` again. As in PostgreSQL, `real_column = 0.1` now selects nothing, and `= '0.1'` selects 0.1.
 - **Test.** `tests/regressions/test_pyiceberg_converts_filter_constant.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two. The printed remedy was removed.

@@ -1,4 +1,4 @@
-# Trino's `>=` misses NaN (open)
+# Trino's `>=` misses NaN
 
 Found by a model that tested clients and connectors.
 
@@ -7,3 +7,5 @@ Found by a model that tested clients and connectors.
 - **Files.** A `real`, a negated NaN and a file with only NaN give the same result. Stored as text, the column fails every comparison with a number. With infinity in place of NaN the filter is right, but `= infinity()` gains the row and `is_nan` loses it.
 - **Settings.** Each of the 63 boolean session properties was inverted in turn, and none changed the result. A SQL function cannot replace the operator, because its name may not contain `$`. conda-forge has no Trino newer than 434.
 - **Test.** `tests/regressions/test_trino_nan_comparison.py`
+
+**Resolution.** The engine does the same on plain Parquet, so this is [its dialect](engine-dialects.md), and the test compares the two.

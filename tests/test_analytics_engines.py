@@ -140,11 +140,17 @@ def test_table_equals_postgres(cluster: Cluster, engine: str, table: str) -> Non
             with pytest.raises(Exception, match="Exception"):
                 reader.read_rows(table)
             return
-        rows = reader.read_rows(table)
-    if (engine, table) == ("clickhouse", "typed"):
-        # ClickHouse has no timestamp without a time zone.
-        rows = [(*row[:8], row[8] and row[8].replace(tzinfo=None), *row[9:]) for row in rows]
-    assert Counter(rows) == read_expected_rows(cluster, table)
+        expected_rows = read_expected_rows(cluster, table)
+        if (engine, table) == ("clickhouse", "typed"):
+            # ClickHouse is refused the ten fractional digits of `money`, and has no timestamp without a time zone.
+            expected_rows = Counter((*row[:6], *row[7:]) for row in expected_rows.elements())
+            rows = [
+                (*row[:7], row[7] and row[7].replace(tzinfo=None), *row[8:])
+                for row in reader.read_rows("typed__partial")
+            ]
+        else:
+            rows = reader.read_rows(table)
+    assert Counter(rows) == expected_rows
 
 
 @pytest.mark.parametrize("engine", READER_ENGINES)

@@ -21,7 +21,8 @@ from analytics.values import generate_setup
 from harness import Cluster
 from harness.engines import Row
 
-CLUSTER_SETTINGS = {"settings.fold_interval_ms": 3_600_000}
+# Of a `citext` column, the catalog queries read only the text.
+CLUSTER_SETTINGS = {"settings.fold_interval_ms": 3_600_000, "analytics.allow_plain_text_comparison": True}
 REFUSAL = re.compile(r"(not supported by the query server|query server limit exceeded): [^\"(;\d]*")
 CRASH = re.compile(r"(\(|code = )(Internal|Unknown|Unavailable)\b|INTERNAL Error")
 TIMEOUT = re.compile("DeadlineExceeded|Timeout expired")

@@ -37,10 +37,12 @@ class TrinoServer:
 
 
 @contextmanager
-def start_trino(directory: Path, catalog_properties: str) -> Iterator[TrinoServer]:
-    """Runs Trino with only the Iceberg connector, and one catalog named `waterline`."""
+def start_trino(directory: Path, catalog_properties: str, control_properties: str = "") -> Iterator[TrinoServer]:
+    """Runs Trino with only the Iceberg connector, and the catalogs `waterline` and, optionally, `control`."""
     (directory / "etc/catalog").mkdir(parents=True)
     (directory / "etc/catalog/waterline.properties").write_text(catalog_properties)
+    if control_properties:
+        (directory / "etc/catalog/control.properties").write_text(control_properties)
     (directory / "plugin").mkdir()
     (directory / "plugin/iceberg").symlink_to(SERVER_DIRECTORY / "plugin/iceberg")
     with reserve_ports() as port, (directory / "server.log").open("w") as log:

@@ -1,12 +1,9 @@
 """A quotient whose divisor is the product of two plain `numeric` columns must be right in ClickHouse."""
 
-import pytest
-
 from harness import Cluster
 from harness.readers import attach_engine
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
 def test_product_as_divisor(shared_cluster: Cluster) -> None:
     shared_cluster.query("CREATE TABLE lines AS SELECT 0.5 AS price, 4.0 AS quantity")
     shared_cluster.tier()

@@ -1,15 +1,22 @@
-"""A ClickHouse filter must treat a float's NaN as greater than every number, as PostgreSQL does."""
+"""In ClickHouse NaN is not greater than a number, through the catalog as on plain Parquet."""
+
+from collections.abc import Iterator
 
 import pytest
 
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.parquet_control import ControlledEngine, attach_with_control
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
-def test_nan_is_greater_than_number(shared_cluster: Cluster) -> None:
-    shared_cluster.query("CREATE TABLE readings AS SELECT 1 AS id, 'NaN'::float8 AS reading")
+@pytest.fixture(scope="module")
+def engine(shared_cluster: Cluster) -> Iterator[ControlledEngine]:
+    shared_cluster.query("CREATE TABLE readings (id, reading) AS VALUES (1, 'NaN'::float8), (2, 1), (3, 3)")
     shared_cluster.tier()
-    expected = shared_cluster.query("SELECT id FROM readings WHERE reading > 2")
-    with attach_engine(shared_cluster, "clickhouse") as reader:
-        assert reader.execute_sql('SELECT id FROM waterline."public.readings" WHERE reading > 2') == expected
+    with attach_with_control(shared_cluster, "clickhouse", "readings") as engine:
+        yield engine
+
+
+def test_comparison_with_nan_equals_control(engine: ControlledEngine) -> None:
+    sql = "SELECT id FROM readings WHERE reading > 2 {} ORDER BY id"
+    engine.assert_dialect_differs(sql.format(""))
+    engine.assert_equals_postgres(sql.format("OR isNaN(reading)"), sql.format(""))

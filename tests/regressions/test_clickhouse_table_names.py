@@ -38,7 +38,7 @@ def test_percent_encoded_name_selects_its_table(reader) -> None:
         assert reader.read_rows("".join(f"%{byte:02X}" for byte in name.encode())) == [(index,)], name
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.xfail(strict=True, reason="other: ClickHouse fails on some table names unless they are percent-encoded.")
 def test_clickhouse_reads_every_name(reader) -> None:
     assert [reader.read_rows(name) for name in TABLE_NAMES] == EXPECTED_ROWS
 

@@ -1,4 +1,4 @@
-"""With the settings of `waterline connect`, a `timestamp` must not depend on the time zone of ClickHouse's machine."""
+"""As on plain Parquet, a `timestamp` must not depend on the time zone of ClickHouse's machine."""
 
 import pytest
 

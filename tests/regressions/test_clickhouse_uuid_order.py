@@ -1,16 +1,26 @@
-"""ClickHouse must order a `uuid` by its bytes, as PostgreSQL does. It compares the second half first."""
+"""ClickHouse compares the second half of a `uuid` first, through the catalog as on plain Parquet."""
+
+from collections.abc import Iterator
 
 import pytest
 
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.parquet_control import ControlledEngine, attach_with_control
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
-def test_range_filter(shared_cluster: Cluster) -> None:
-    shared_cluster.query("CREATE TABLE events AS SELECT '00000001-0000-0000-0000-000000000000'::uuid AS id")
+@pytest.fixture(scope="module")
+def engine(shared_cluster: Cluster) -> Iterator[ControlledEngine]:
+    shared_cluster.query("""
+        CREATE TABLE events (id int, event_id uuid);
+        INSERT INTO events VALUES (1, '00000001-0000-0000-0000-000000000000');
+        INSERT INTO events VALUES (2, '00000000-0000-0000-0000-000000000002');
+    """)
     shared_cluster.tier()
-    sql = "SELECT count(*) FROM {} WHERE id > '00000000-0000-0000-0000-000000000001'"
-    expected = shared_cluster.query(sql.format("events"))
-    with attach_engine(shared_cluster, "clickhouse") as reader:
-        assert reader.execute_sql(sql.format('waterline."public.events"')) == expected
+    with attach_with_control(shared_cluster, "clickhouse", "events") as engine:
+        yield engine
+
+
+def test_range_filter_equals_control(engine: ControlledEngine) -> None:
+    sql = "SELECT id FROM events WHERE {} > '00000000-0000-0000-0000-000000000001' ORDER BY id"
+    engine.assert_dialect_differs(sql.format("event_id"))
+    engine.assert_equals_postgres(sql.format("toString(event_id)"), sql.format("event_id"))

@@ -9,7 +9,7 @@ import pytest
 from harness import Cluster
 from harness.engines import quote_literal
 
-QUERY = r"SELECT code FROM waterline.public.coupons WHERE code LIKE 'new\_%'"
+QUERY = "SELECT code FROM waterline.public.coupons WHERE code LIKE '%year'"
 
 
 @pytest.fixture(scope="module")

@@ -1,14 +1,14 @@
-"""An amount that is rounded to cents must be the same in an Iceberg engine and in PostgreSQL."""
+"""Each engine rounds to cents by its own rules, through the catalog as on plain Parquet."""
 
 import pytest
 
 from harness import Cluster
-from harness.readers import PolarsReader, SqlReader, attach_engine
+from harness.parquet_control import attach_with_control
 
 DIFFERING_EXPRESSIONS = [
     ("clickhouse", "CAST(total * tax_rate AS decimal(12,2))"),
     ("polars", "CAST(total * tax_rate AS decimal(12,2))"),
-    ("duckdb", "round(total / 2, 2)"),
+    ("duckdb", "CAST(round(total / 2, 2) AS decimal(12,2))"),
 ]
 
 
@@ -22,24 +22,8 @@ def order_cluster(shared_cluster: Cluster) -> Cluster:
     return shared_cluster
 
 
-def assert_equal_amounts(cluster: Cluster, engine: str, expression: str) -> None:
-    sql = f"SELECT {expression} AS amount FROM {{}} ORDER BY id"
-    with attach_engine(cluster, engine) as reader:
-        if isinstance(reader, PolarsReader):
-            rows = reader.scan_table(("public", "orders")).sql(sql.format("self")).collect().rows()
-        else:
-            assert isinstance(reader, SqlReader)
-            rows = reader.execute_sql(sql.format(reader.format_table_name("orders")))
-    expected_rows = cluster.query(sql.format("orders"))
-    assert [f"{amount:.2f}" for (amount,) in rows] == [f"{amount:.2f}" for (amount,) in expected_rows]
-
-
-@pytest.mark.parametrize(("engine", "expression"), DIFFERING_EXPRESSIONS)
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_rounded_amounts_are_equal(order_cluster: Cluster, engine: str, expression: str) -> None:
-    assert_equal_amounts(order_cluster, engine, expression)
-
-
-@pytest.mark.parametrize("engine", ["clickhouse", "polars", "duckdb"])
-def test_rounded_amounts_are_equal_control(order_cluster: Cluster, engine: str) -> None:
-    assert_equal_amounts(order_cluster, engine, "round(total * tax_rate, 2)")
+@pytest.mark.parametrize(("engine_name", "expression"), DIFFERING_EXPRESSIONS)
+def test_rounded_amounts_equal_control(order_cluster: Cluster, engine_name: str, expression: str) -> None:
+    with attach_with_control(order_cluster, engine_name, "orders") as engine:
+        engine.assert_dialect_differs(f"SELECT {expression} AS amount FROM orders ORDER BY id")
+        engine.assert_equals_postgres("SELECT round(total * tax_rate, 2) AS amount FROM orders ORDER BY id")

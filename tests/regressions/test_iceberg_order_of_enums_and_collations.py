@@ -1,8 +1,9 @@
-"""An Iceberg engine must order an enum as declared, and text by its collation."""
+"""Engines order enum labels and collated text by bytes, through the catalog as on plain Parquet."""
 
 import pytest
 
 from harness import Cluster
+from harness.parquet_control import attach_with_control
 
 
 @pytest.fixture(scope="module")
@@ -16,16 +17,9 @@ def cluster(shared_cluster: Cluster) -> Cluster:
     return shared_cluster
 
 
-def compare_order(cluster: Cluster, column: str) -> None:
-    sql = f"SELECT id FROM tickets ORDER BY {column}"
-    assert cluster.query(sql, "duckdb") == cluster.query(sql)
-
-
-@pytest.mark.parametrize("column", ["urgency", "title"])
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
-def test_order_equals_postgres(cluster: Cluster, column: str) -> None:
-    compare_order(cluster, column)
-
-
-def test_byte_order_control(cluster: Cluster) -> None:
-    compare_order(cluster, "code")
+@pytest.mark.parametrize("engine_name", ["duckdb", "clickhouse", "polars"])
+def test_order_equals_control(cluster: Cluster, engine_name: str) -> None:
+    with attach_with_control(cluster, engine_name, "tickets") as engine:
+        engine.assert_dialect_differs("SELECT id FROM tickets ORDER BY urgency")
+        engine.assert_dialect_differs("SELECT id FROM tickets ORDER BY title")
+        engine.assert_equals_postgres("SELECT id FROM tickets ORDER BY code")

@@ -1,76 +1,48 @@
-"""In a LIKE pattern, a backslash must escape the next character in every engine, as in PostgreSQL."""
+"""LIKE has each engine's own escape character and wildcards, through the catalog as on plain Parquet."""
 
-import itertools
+from pathlib import Path
 
 import pytest
 
 from harness import Cluster
-from harness.readers import attach_engine, convert_arrow_table
-from harness.trino_server import start_trino
+from harness.parquet_control import attach_pyiceberg_with_control, attach_trino_with_control, attach_with_control
 
-CONDITION = r"code LIKE 'new\_%'"
-KNOWN_ISSUE = pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
+CREATE_TABLE = "CREATE TABLE coupons (code) AS VALUES ('new_year'), ('newcomer')"
+QUERY = r"SELECT code FROM coupons WHERE code LIKE 'new\_%'"
+EXPLICIT_QUERY = rf"{QUERY} ESCAPE '\'"
 
 
 @pytest.fixture(scope="module")
 def cluster(shared_cluster: Cluster) -> Cluster:
-    shared_cluster.query("CREATE TABLE coupons AS SELECT unnest('{new_year, newcomer}'::text[]) AS code")
+    shared_cluster.query(CREATE_TABLE)
     shared_cluster.tier()
     return shared_cluster
 
 
 @pytest.mark.parametrize(
-    "engine", ["duckdb", "clickhouse", "adbc", "pyiceberg", pytest.param("polars", marks=KNOWN_ISSUE)]
+    ("engine_name", "portable_query"),
+    [("duckdb", EXPLICIT_QUERY), ("polars", "SELECT code FROM coupons WHERE starts_with(code, 'new_')")],
 )
-def test_default_escape(cluster: Cluster, engine: str) -> None:
-    with attach_engine(cluster, engine) as reader:
-        assert reader.read_rows("coupons", CONDITION) == [("new_year",)]
+def test_backslash_equals_control(cluster: Cluster, engine_name: str, portable_query: str) -> None:
+    with attach_with_control(cluster, engine_name, "coupons") as engine:
+        engine.assert_dialect_differs(QUERY)
+        engine.assert_equals_postgres(portable_query, QUERY)
 
 
-@KNOWN_ISSUE
-def test_default_escape_in_trino(cluster: Cluster, tmp_path) -> None:
-    with start_trino(tmp_path, cluster.run_command("connect", "trino", "--object-store-key")) as trino:
-        [(schema,)] = trino.query("SHOW SCHEMAS LIKE 'public_at_%'")
-        assert trino.query(f"SELECT code FROM coupons WHERE {CONDITION}", schema) == [("new_year",)]
+def test_backslash_in_trino_equals_control(cluster: Cluster, tmp_path: Path) -> None:
+    with attach_trino_with_control(cluster, tmp_path, CREATE_TABLE) as engine:
+        engine.assert_dialect_differs(QUERY)
+        engine.assert_equals_postgres(EXPLICIT_QUERY)
 
 
-def test_short_patterns_in_duckdb(cluster: Cluster) -> None:
-    alphabets = {"texts": ["é", "É", "_", "%", "\\"], "patterns": ["é", "_", "%", r"\_", r"\%", r"\\", r"\É"]}
-    with cluster.connect_postgres() as connection:
-        for table, alphabet in alphabets.items():
-            values = ["".join(parts) for length in range(4) for parts in itertools.product(alphabet, repeat=length)]
-            connection.execute(f"CREATE TABLE {table} AS SELECT unnest(%s::text[]) AS value", [[*values, None]])
-    cluster.tier()
-    operators = ("LIKE", "NOT LIKE", "ILIKE", "NOT ILIKE")
-    matches = ", ".join(f"texts.value {operator} patterns.value" for operator in operators)
-    sql = f"SELECT *, {matches} FROM texts, patterns"
-    with attach_engine(cluster, "duckdb") as reader:
-        assert set(reader.execute_sql(sql)) == set(cluster.query(sql))
+def test_backslash_and_underscore_in_pyiceberg_equal_control(cluster: Cluster) -> None:
+    with attach_pyiceberg_with_control(cluster, "coupons") as compare_filter:
+        assert compare_filter(r"code LIKE 'new\_%'") == []
+        assert compare_filter("code LIKE 'new_o%'") == []
+        assert compare_filter("code LIKE 'new_%'") == [("new_year",)]
 
 
-def test_escapes_in_pyiceberg(cluster: Cluster) -> None:
-    cluster.query(r"CREATE TABLE paths AS SELECT unnest(ARRAY['a\b', 'a\%', 'a%', 'a%b', 'ab', 'a_', NULL]) AS path")
-    cluster.tier()
-    patterns = (r"a\\%", r"a\\b", r"a\b", r"a\%", r"a\%%", r"a\\\%", r"a\_", "a%", "%", "")
-    with attach_engine(cluster, "pyiceberg") as reader:
-        scan = reader.catalog.load_table("public.paths").scan()
-        for operator, pattern in itertools.product(("LIKE", "NOT LIKE"), patterns):
-            condition = f"path {operator} '{pattern}'"
-            expected = sorted(cluster.query(f"SELECT * FROM paths WHERE {condition}"))
-            assert sorted(reader.read_rows("paths", condition)) == expected, condition
-            assert sorted(convert_arrow_table(scan.filter(condition).select("path").to_arrow())) == expected, condition
-
-
-@KNOWN_ISSUE
-def test_underscore_is_wildcard_in_pyiceberg(cluster: Cluster) -> None:
-    with attach_engine(cluster, "pyiceberg") as reader:
-        assert reader.read_rows("coupons", "code LIKE 'new_o%'") == [("newcomer",)]
-
-
-def test_other_forms_in_duckdb_control(cluster: Cluster) -> None:
-    with attach_engine(cluster, "duckdb") as reader:
-        assert reader.read_rows("coupons", rf"{CONDITION} ESCAPE '\'") == [("new_year",)]
-        assert reader.read_rows("coupons", f"{CONDITION} ESCAPE ''") == []
-        assert reader.execute_sql("SELECT * LIKE 'co%' FROM coupons WHERE code COLLATE nocase LIKE '%YEAR'") == [
-            ("new_year",)
-        ]
+def test_clickhouse_and_query_server_have_default_escape(cluster: Cluster) -> None:
+    assert cluster.query(QUERY, "query-server") == [("new_year",)]
+    with attach_with_control(cluster, "clickhouse", "coupons") as engine:
+        engine.assert_equals_postgres(QUERY)

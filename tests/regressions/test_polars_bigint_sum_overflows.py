@@ -1,25 +1,25 @@
-"""Polars must give PostgreSQL's sum of a `bigint` column."""
+"""Polars sums a `bigint` column in 64 bits, through the catalog as on plain Parquet."""
 
-import polars
+from collections.abc import Iterator
+
 import pytest
 
 from harness import Cluster
-from harness.readers import execute_python_settings
+from harness.parquet_control import ControlledEngine, attach_with_control
 
 
-def compare_sums(cluster: Cluster, amount: int) -> None:
-    table = f"transfers_{amount}"
-    cluster.query(f"CREATE TABLE {table} AS SELECT {amount}::bigint AS amount FROM generate_series(1, 10)")
-    cluster.tier()
-    scan_table = execute_python_settings(cluster.run_command("connect", "polars"))["scan_table"]
-    rows = scan_table(f"public.{table}").select(polars.col("amount").sum()).collect().rows()
-    assert rows == cluster.query(f"SELECT sum(amount) FROM {table}")
+@pytest.fixture(scope="module")
+def engine(shared_cluster: Cluster) -> Iterator[ControlledEngine]:
+    shared_cluster.query("CREATE TABLE transfers AS SELECT id, 1e18::bigint AS amount FROM generate_series(1, 10) id")
+    shared_cluster.tier()
+    with attach_with_control(shared_cluster, "polars", "transfers") as engine:
+        yield engine
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_sum_above_64_bits(shared_cluster: Cluster) -> None:
-    compare_sums(shared_cluster, 10**18)
+def test_sum_above_64_bits_equals_control(engine: ControlledEngine) -> None:
+    engine.assert_dialect_differs("SELECT sum(amount) FROM transfers")
 
 
-def test_sum_within_64_bits_control(shared_cluster: Cluster) -> None:
-    compare_sums(shared_cluster, 10**17)
+def test_small_sum_and_decimal_sum_equal_postgres(engine: ControlledEngine) -> None:
+    engine.assert_equals_postgres("SELECT sum(amount) FROM transfers WHERE id < 10")
+    engine.assert_equals_postgres("SELECT sum(amount::decimal(38,0)) FROM transfers")

@@ -1,32 +1,28 @@
-"""Polars must compare the difference of two dates with an integer as days, as in a report of overdue invoices."""
+"""Polars compares a difference of dates as microseconds, through the catalog as on plain Parquet."""
+
+from collections.abc import Iterator
 
 import pytest
 
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.parquet_control import ControlledEngine, attach_with_control
 
 
 @pytest.fixture(scope="module")
-def invoice_cluster(shared_cluster: Cluster) -> Cluster:
+def engine(shared_cluster: Cluster) -> Iterator[ControlledEngine]:
     shared_cluster.query("""
         CREATE TABLE invoices (id int PRIMARY KEY, issued_on date NOT NULL, paid_on date NOT NULL);
         INSERT INTO invoices VALUES (1, '2023-03-01', '2023-03-02'), (2, '2023-03-01', '2023-06-01');
     """)
     shared_cluster.tier()
-    return shared_cluster
+    with attach_with_control(shared_cluster, "polars", "invoices") as engine:
+        yield engine
 
 
-def assert_equal_invoices(cluster: Cluster, condition: str) -> None:
-    expected_rows = cluster.query(f"SELECT * FROM invoices WHERE {condition} ORDER BY id")
-    with attach_engine(cluster, "polars") as reader:
-        assert sorted(reader.read_rows("invoices", condition)) == expected_rows
+@pytest.mark.parametrize("operator", [">", "<="])
+def test_date_difference_equals_control(engine: ControlledEngine, operator: str) -> None:
+    engine.assert_dialect_differs(f"SELECT * FROM invoices WHERE paid_on - issued_on {operator} 30 ORDER BY id")
 
 
-@pytest.mark.parametrize("condition", ["paid_on - issued_on > 30", "paid_on - issued_on <= 30"])
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_date_difference_counts_days(invoice_cluster: Cluster, condition: str) -> None:
-    assert_equal_invoices(invoice_cluster, condition)
-
-
-def test_date_difference_counts_days_control(invoice_cluster: Cluster) -> None:
-    assert_equal_invoices(invoice_cluster, "paid_on > issued_on + INTERVAL '30 days'")
+def test_interval_equals_postgres(engine: ControlledEngine) -> None:
+    engine.assert_equals_postgres("SELECT * FROM invoices WHERE paid_on > issued_on + INTERVAL '30 days' ORDER BY id")

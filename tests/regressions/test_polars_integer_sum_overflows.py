@@ -1,34 +1,31 @@
-"""Polars must give PostgreSQL's sum of an `integer` column."""
+"""Polars sums an `integer` column in 32 bits, through the catalog as on plain Parquet."""
 
-import polars
+from collections.abc import Iterator
+
+import pytest
 
 from harness import Cluster
-from harness.readers import attach_engine, execute_python_settings
-
-EXPECTED_CENTS = 3_000_000_000
-
-
-def sum_cents(cluster: Cluster, column_type: str) -> int:
-    table = f"orders_{column_type}"
-    cluster.query(
-        f"CREATE TABLE {table} AS SELECT id, 1000000::{column_type} AS cents FROM generate_series(1, 3000) id"
-    )
-    cluster.tier()
-    for engine in ("postgres", "query-server", "duckdb"):
-        assert cluster.query(f"SELECT sum(cents) FROM {table}", engine) == [(EXPECTED_CENTS,)]
-    scan_table = execute_python_settings(cluster.run_command("connect", "polars"))["scan_table"]
-    return int(scan_table(f"public.{table}").select(polars.col("cents").sum()).collect().item())
+from harness.parquet_control import ControlledEngine, attach_with_control
+from harness.readers import attach_engine
 
 
-def test_sum_of_integer_column(shared_cluster: Cluster) -> None:
-    assert sum_cents(shared_cluster, "integer") == EXPECTED_CENTS
+@pytest.fixture(scope="module")
+def engine(shared_cluster: Cluster) -> Iterator[ControlledEngine]:
+    shared_cluster.query("CREATE TABLE orders AS SELECT id, 1000000 AS cents FROM generate_series(1, 3000) id")
+    shared_cluster.tier()
+    with attach_with_control(shared_cluster, "polars", "orders") as engine:
+        yield engine
 
 
-def test_bigint_column_control(shared_cluster: Cluster) -> None:
-    assert sum_cents(shared_cluster, "bigint") == EXPECTED_CENTS
+def test_sum_above_32_bits_equals_control(engine: ControlledEngine) -> None:
+    engine.assert_dialect_differs("SELECT sum(cents) FROM orders")
 
 
-def test_filters_on_promoted_columns(shared_cluster: Cluster) -> None:
+def test_bigint_sum_equals_postgres(engine: ControlledEngine) -> None:
+    engine.assert_equals_postgres("SELECT sum(cents::bigint) FROM orders")
+
+
+def test_filters_on_integer_columns(shared_cluster: Cluster) -> None:
     for statement in (
         "CREATE TABLE items AS SELECT generate_series(-3, -1) AS id",
         "ALTER TABLE items ADD quantity smallint DEFAULT -7; INSERT INTO items VALUES (1, 1), (2147483647, NULL)",

@@ -1,23 +1,25 @@
-"""Polars must compare a `real` column with a constant as PostgreSQL does, in double precision."""
+"""Polars rounds a constant to `real` before it compares, through the catalog as on plain Parquet."""
+
+from collections.abc import Iterator
 
 import pytest
 
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.parquet_control import ControlledEngine, attach_with_control
 
 
-def compare_rows(cluster: Cluster, column_type: str) -> None:
-    table = f"ratings_{column_type}"
-    cluster.query(f"CREATE TABLE {table} AS SELECT 4.7::{column_type} AS score")
-    cluster.tier()
-    with attach_engine(cluster, "polars") as reader:
-        assert reader.read_rows(table, "score >= 4.7") == cluster.query(f"SELECT * FROM {table} WHERE score >= 4.7")
+@pytest.fixture(scope="module")
+def engine(shared_cluster: Cluster) -> Iterator[ControlledEngine]:
+    shared_cluster.query("CREATE TABLE ratings AS SELECT 4.7::real AS score, 4.7::float8 AS precise_score")
+    shared_cluster.tier()
+    with attach_with_control(shared_cluster, "polars", "ratings") as engine:
+        yield engine
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_real_column(shared_cluster: Cluster) -> None:
-    compare_rows(shared_cluster, "real")
+def test_real_column_equals_control(engine: ControlledEngine) -> None:
+    engine.assert_dialect_differs("SELECT precise_score FROM ratings WHERE score >= 4.7")
 
 
-def test_double_precision_column_control(shared_cluster: Cluster) -> None:
-    compare_rows(shared_cluster, "float8")
+@pytest.mark.parametrize("condition", ["precise_score >= 4.7", "score >= 4.7::float8"])
+def test_double_precision_equals_postgres(engine: ControlledEngine, condition: str) -> None:
+    engine.assert_equals_postgres(f"SELECT precise_score FROM ratings WHERE {condition}")

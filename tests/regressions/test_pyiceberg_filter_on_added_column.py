@@ -1,4 +1,4 @@
-"""A PyIceberg filter on a column that older files lack must select PostgreSQL's rows."""
+"""A PyIceberg filter on a column that older files lack must select PostgreSQL's rows, or be refused."""
 
 from decimal import Decimal
 from pathlib import Path
@@ -6,6 +6,7 @@ from pathlib import Path
 import pyarrow
 import pyarrow.parquet
 import pytest
+from pyiceberg.exceptions import RESTError
 from pyiceberg.expressions import EqualTo
 from pyiceberg.io.pyarrow import ArrowScan, PyArrowFileIO
 from pyiceberg.manifest import DataFile, FileFormat
@@ -18,6 +19,7 @@ from pyiceberg.types import DecimalType, NestedField, StructType
 
 from harness import Cluster
 from harness.readers import attach_engine, convert_arrow_table, execute_python_settings
+from harness.stock_pyiceberg import scan_catalog_table, start_stock_process
 
 CASES = {
     "date": ("date DEFAULT '2024-03-01'", "added = '2024-03-01'"),
@@ -52,6 +54,45 @@ def test_filter_on_added_column(shared_cluster: Cluster, case: str) -> None:
 @pytest.mark.parametrize("case", CASES)
 def test_filter_on_added_column_control(shared_cluster: Cluster, case: str) -> None:
     compare_filter(shared_cluster, f"rewritten_{case}", case, is_rewritten=True)
+
+
+def test_stock_client_is_refused_until_purge(start_cluster) -> None:
+    cluster: Cluster = start_cluster(computes=1)
+    for sql in (
+        "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders SELECT generate_series(1, 100)",
+        "ALTER TABLE orders ADD due_on date DEFAULT '2024-03-01', ADD discount int",
+    ):
+        cluster.query(sql)
+        cluster.tier()
+    settings = cluster.run_command("connect", "pyiceberg")
+    with start_stock_process() as process:
+        with pytest.raises(RESTError, match=r"discount.* unpatched PyIceberg"):
+            process.apply(scan_catalog_table, (settings, "orders", "discount != 3"))
+        assert process.apply(scan_catalog_table, (settings, "orders__partial", "id = 1")) == [(1,)]
+        cluster.run_command("purge", "orders")
+        for condition in ("due_on = '2024-03-01'", "discount != 3"):
+            expected = cluster.query(f"SELECT * FROM orders WHERE {condition} ORDER BY id")
+            assert sorted(process.apply(scan_catalog_table, (settings, "orders", condition))) == expected
+
+
+def test_stock_client_reads_defaults_that_it_compares_correctly(shared_cluster: Cluster) -> None:
+    for sql in (
+        "CREATE TABLE items AS SELECT 1 AS id",
+        """ALTER TABLE items ADD is_active boolean DEFAULT false, ADD quantity int DEFAULT 0,
+           ADD weight bigint DEFAULT 5, ADD fee numeric(6,2) DEFAULT 1.50, ADD note text DEFAULT 'a'""",
+    ):
+        shared_cluster.query(sql)
+        shared_cluster.tier()
+    constants = {"quantity": (0, 1), "weight": (5, 1), "fee": ("1.50", "2.50"), "note": ("'a'", "'b'")}
+    predicates = [f"{operator} {{{index}}}" for operator in ("=", "!=", "<", ">=") for index in (0, 1)]
+    predicates += ["IN ({0}, {1})", "NOT IN ({0}, {1})", "IS NULL", "IS NOT NULL"]
+    conditions = [f"{name} {predicate.format(*constants[name])}" for name in constants for predicate in predicates]
+    conditions += ["is_active = true", "is_active = false", "note LIKE 'a%'", "note NOT LIKE 'a%'"]
+    settings = shared_cluster.run_command("connect", "pyiceberg")
+    with start_stock_process() as process:
+        for condition in conditions:
+            expected = shared_cluster.query(f"SELECT * FROM items WHERE {condition}")
+            assert process.apply(scan_catalog_table, (settings, "items", condition)) == expected, condition
 
 
 def test_filter_with_projection_limit_and_deletes(shared_cluster: Cluster) -> None:

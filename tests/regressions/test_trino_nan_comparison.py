@@ -1,16 +1,16 @@
-"""A Trino filter must treat a float's NaN as greater than every number, as PostgreSQL does."""
+"""In Trino NaN is not greater than a number, through the catalog as on plain Parquet."""
 
-import pytest
+from pathlib import Path
 
 from harness import Cluster
-from harness.trino_server import start_trino
+from harness.parquet_control import attach_trino_with_control
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
-def test_nan_is_greater_than_number(shared_cluster: Cluster, tmp_path) -> None:
-    shared_cluster.query("CREATE TABLE readings AS SELECT 1 AS id, 'NaN'::float8 AS reading")
+def test_comparison_with_nan_equals_control(shared_cluster: Cluster, tmp_path: Path) -> None:
+    shared_cluster.query("CREATE TABLE readings (id, reading) AS VALUES (1, 'NaN'::float8), (2, 1), (3, 3)")
     shared_cluster.tier()
-    sql = "SELECT id FROM readings WHERE reading >= 2"
-    with start_trino(tmp_path, shared_cluster.run_command("connect", "trino", "--object-store-key")) as trino:
-        [(schema,)] = trino.query("SHOW SCHEMAS LIKE 'public_at_%'")
-        assert trino.query(sql, schema) == shared_cluster.query(sql)
+    create_sql = "CREATE TABLE readings (id, reading) AS VALUES (1, nan()), (2, 1), (3, 3)"
+    sql = "SELECT id FROM readings WHERE reading >= 2 {} ORDER BY id"
+    with attach_trino_with_control(shared_cluster, tmp_path, create_sql) as engine:
+        engine.assert_dialect_differs(sql.format(""))
+        engine.assert_equals_postgres(sql.format("OR is_nan(reading)"), sql.format(""))

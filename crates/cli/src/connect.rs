@@ -1,4 +1,4 @@
-//! `waterline connect`: settings that connect a client, ready to paste or pipe.
+//! `waterline connect`: settings that connect a client, ready to paste or pipe. They leave the engine's SQL dialect as it is.
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
@@ -99,10 +99,9 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
     Ok(())
 }
 
-const PYICEBERG_FILTERS: &str = include_str!("pyiceberg_filters.py");
-const PYICEBERG_PATTERNS: &str = include_str!("pyiceberg_patterns.py");
-const PYICEBERG_CONSTANTS: &str = include_str!("pyiceberg_constants.py");
-const POLARS_FUNCTION: &str = include_str!("polars_scan.py");
+const PYICEBERG_PATCHES: &str = include_str!("pyiceberg_patches.py");
+const POLARS_FUNCTION: &str =
+    "import polars\n\n\ndef scan_table(name):\n    return polars.scan_iceberg(catalog.load_table(name))\n";
 
 impl Connection<'_> {
     fn format_tls_option(&self, format_option: fn(&str) -> String) -> String {
@@ -126,19 +125,12 @@ impl Connection<'_> {
         )
     }
 
-    /// A cursor is another connection, which shares only the global settings and the attached databases. A
-    /// connection's own time zone overrides the global one.
+    /// A cursor is another connection, which shares only the global settings and the attached databases.
     fn format_duckdb(&self) -> String {
         let tls = self.format_tls_option(|path| format!("SET GLOBAL ca_cert_file = {};\n", quote_sql(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_sql);
-        let macros = [("~~", "like"), ("!~~", "not_like"), ("~~*", "ilike"), ("!~~*", "not_ilike")];
-        let macros = macros.map(|(operator, function)| format_like_macro(operator, function)).concat();
         format!(
-            "{tls}SET TimeZone = 'UTC';\n\
-             SET GLOBAL TimeZone = 'UTC';\n\
-             SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc';\n\
-             ATTACH IF NOT EXISTS ':memory:' AS memory (READ_WRITE);\n\
-             {macros}\
+            "{tls}ATTACH IF NOT EXISTS ':memory:' AS memory (READ_WRITE);\n\
              LOAD httpfs;\n\
              SET GLOBAL httpfs_enable_credential_refresh = false;\n\
              USE memory.main;\n\
@@ -152,15 +144,12 @@ impl Connection<'_> {
         let tls = self.format_tls_option(|path| format!(", ssl={{\"cabundle\": {}}}", quote_python(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_python);
         format!(
-            "{PYICEBERG_FILTERS}\n{PYICEBERG_PATTERNS}\n{PYICEBERG_CONSTANTS}\n\
+            "{PYICEBERG_PATCHES}\n\
              from pyiceberg.catalog.rest import RestCatalog\n\n\
              catalog = RestCatalog(\"waterline\", uri={uri}, warehouse={database}, token={token}{tls})\n"
         )
     }
 
-    /// ClickHouse shows a `timestamp` in the session's time zone. Its condition cache identifies a column by file and
-    /// name, and a schema change can give that name to another column of the same file. The other settings select
-    /// standard SQL's NULL values and set operations.
     fn format_clickhouse(&self, endpoint: &str, bucket: &str) -> String {
         let values = [
             format!("{}/v1", self.uri),
@@ -171,12 +160,6 @@ impl Connection<'_> {
         let [uri, database, header, storage] = values.map(|value| quote_sql(&value.replace('\\', "\\\\")));
         format!(
             "SET allow_database_iceberg = 1;\n\
-             SET session_timezone = 'UTC';\n\
-             SET use_query_condition_cache = 0;\n\
-             SET join_use_nulls = 1, group_by_use_nulls = 1;\n\
-             SET aggregate_functions_null_for_empty = 1, cast_keep_nullable = 1;\n\
-             SET except_default_mode = 'DISTINCT', intersect_default_mode = 'DISTINCT';\n\
-             SET union_default_mode = 'DISTINCT';\n\
              DROP DATABASE IF EXISTS waterline;\n\
              CREATE DATABASE waterline ENGINE = DataLakeCatalog({uri})\n\
              SETTINGS catalog_type = 'rest', warehouse = {database}, auth_header = {header},\n    \
@@ -222,17 +205,6 @@ impl Connection<'_> {
              {tls}connection = adbc_driver_flightsql.dbapi.connect({uri}, db_kwargs=options, autocommit=True)\n"
         )
     }
-}
-
-/// Gives a DuckDB operator PostgreSQL's default escape character. Only the built-in operator prunes files and follows a
-/// collation, so it still serves the patterns without one.
-/// A cursor sees only the macro in `memory.main`, and after `USE` a connection sees only its temporary one.
-fn format_like_macro(operator: &str, function: &str) -> String {
-    format!(
-        "CREATE MACRO IF NOT EXISTS memory.main.\"{operator}\"(string, pattern) AS if(contains(pattern::text, '\\'),\n    \
-         {function}_escape(string, pattern, '\\'), system.main.\"{operator}\"(string, pattern));\n\
-         CREATE OR REPLACE TEMP MACRO \"{operator}\"(string, pattern) AS memory.main.\"{operator}\"(string, pattern);\n"
-    )
 }
 
 fn quote_sql(text: &str) -> String {

@@ -220,6 +220,10 @@ pub struct IcebergColumn {
     /// The precision of a stored decimal, which the table may have raised since. `None` in format version 2.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub decimal_precision: Option<u8>,
+    /// The most fractional digits that a value needs. `None` before format version 4, and for a type without a
+    /// [`ScaleTracker`](crate::ScaleTracker).
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub max_scale: Option<u8>,
 }
 
 /// Ignores case, as some engines do.

@@ -24,7 +24,7 @@ pub use file::{
     MAX_WHOLE_FILE_BYTES, PackLocation, PositionDelete, RowLocation, SYSTEM_TABLES_PREFIX, TABLES_PREFIX,
     compute_name_digest, compute_root_digest, get_table_prefix,
 };
-pub use format::iceberg_values::{Derivation, convert_to_iceberg_value, get_iceberg_type};
+pub use format::iceberg_values::{Derivation, ScaleTracker, convert_to_iceberg_value, get_iceberg_type};
 pub use format::rows_to_arrays::{Substitute, convert_rows};
 pub use format::schema::{
     DELETE_FILE_PATH_FIELD_ID, DELETE_POSITION_FIELD_ID, Projection, assign_parquet_names, format_generated_name,

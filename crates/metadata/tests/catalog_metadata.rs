@@ -61,7 +61,7 @@ async fn measure_store(store: &dyn ObjectStore) -> (usize, u64) {
 async fn load_table(publisher: &Publisher, store: &dyn ObjectStore, manifest: &Manifest) -> (usize, u64) {
     let (old_count, old_bytes) = measure_store(store).await;
     let started_at = Instant::now();
-    let source = TableSource::new(manifest, TABLE, ClientLibrary::Other).unwrap();
+    let source = TableSource::new(manifest, TABLE, ClientLibrary::Other, &Default::default()).unwrap();
     publisher.publish_table(&source, manifest.number).await.unwrap();
     let elapsed = started_at.elapsed();
     let (count, bytes) = measure_store(store).await;

@@ -30,6 +30,10 @@ pub struct AnalyticsConfig {
     pub role_arn: Option<String>,
     /// For engines that cannot take credentials from the catalog. It reads every table's files but no system table.
     pub engine_key: Option<AccessKey>,
+    /// Makes the catalog serve `citext` and text in a nondeterministic collation. Off, because engines then miss rows in
+    /// filters and joins. Turn it on if all values are normalized. See `journal/bug-citext_compares_as_bytes.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plain_text_comparison: bool,
 }
 
 /// What the catalog gives an engine to read a table's files with.

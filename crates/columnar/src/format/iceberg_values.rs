@@ -67,6 +67,33 @@ impl Derivation {
     }
 }
 
+/// Finds the smallest scale that holds all values of a decimal column exactly.
+pub struct ScaleTracker {
+    pub max_scale: u8,
+    /// The power of ten that divides every mantissa so far.
+    divisor: i128,
+}
+
+impl ScaleTracker {
+    /// Returns `None` unless `column_type` is a decimal of more than 64 bits.
+    pub fn new(column_type: ColumnType) -> Option<Self> {
+        let ColumnType::Decimal { precision: 19.., scale } = column_type else { return None };
+        Some(Self { max_scale: 0, divisor: 10i128.pow(scale.into()) })
+    }
+
+    pub fn add_value(&mut self, value: Value<'_>) {
+        let mantissa = match value {
+            Value::Int(mantissa) => mantissa.into(),
+            Value::WideInt(mantissa) => mantissa,
+            _ => return,
+        };
+        while self.divisor > 1 && mantissa % self.divisor != 0 {
+            self.divisor /= 10;
+            self.max_scale += 1;
+        }
+    }
+}
+
 pub fn get_iceberg_type(column: &Column) -> ColumnType {
     Derivation::for_column(column).map_or(column.column_type, Derivation::get_column_type)
 }

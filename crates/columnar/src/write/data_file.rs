@@ -12,7 +12,10 @@ use super::upload::Upload;
 use crate::format::iceberg_values::get_exceptional_text;
 use crate::format::rows_to_arrays::ColumnBuilder;
 use crate::format::schema::{FileSchema, HiddenColumn, assign_parquet_names};
-use crate::{DataFile, Derivation, FileId, FileKind, FileName, IcebergColumn, compute_name_digest};
+use crate::{
+    DataFile, Derivation, FileId, FileKind, FileName, IcebergColumn, ScaleTracker, compute_name_digest,
+    get_iceberg_type,
+};
 
 const MAX_BATCH_BYTES: usize = 2 << 20;
 
@@ -113,7 +116,7 @@ impl DataFileWriter {
         let Some(encoder) = self.encoder else { return Ok(None) };
         let (file, last_bytes) = encoder.finish().map_err(convert_encoding_error(self.name))?;
         self.upload.finish(last_bytes).await?;
-        let iceberg_columns = Some(self.batch.columns.iter().map(|builder| builder.iceberg_column).collect());
+        let iceberg_columns = Some(self.batch.columns.iter().map(ValueColumnBuilder::describe_column).collect());
         Ok(Some(DataFile { iceberg_columns, ..file }))
     }
 
@@ -138,6 +141,7 @@ impl DataFileWriter {
 struct ValueColumnBuilder {
     stored_values: ColumnBuilder,
     derived_values: Option<(Derivation, ColumnBuilder)>,
+    scale_tracker: Option<ScaleTracker>,
     iceberg_column: IcebergColumn,
 }
 
@@ -152,26 +156,37 @@ impl ValueColumnBuilder {
         Self {
             stored_values: ColumnBuilder::new(column.column_type),
             derived_values: derivation.map(|derivation| (derivation, ColumnBuilder::new(derivation.get_column_type()))),
+            scale_tracker: ScaleTracker::new(get_iceberg_type(column)),
             iceberg_column: IcebergColumn {
                 name_digest,
                 derivation,
                 has_unrepresentable_values: false,
                 decimal_precision,
+                max_scale: None,
             },
         }
+    }
+
+    fn describe_column(&self) -> IcebergColumn {
+        IcebergColumn { max_scale: self.scale_tracker.as_ref().map(|tracker| tracker.max_scale), ..self.iceberg_column }
     }
 
     /// Returns false if `value` is exceptional.
     #[inline]
     fn append_value(&mut self, value: Value<'_>) -> bool {
         let is_stored = self.stored_values.append_value(value);
+        let mut iceberg_value = value;
         let is_representable = match &mut self.derived_values {
             None => is_stored || get_exceptional_text(value).is_some(),
             Some((derivation, builder)) => {
                 let derived_value = derivation.derive_value(value);
-                builder.append_value(derived_value.unwrap_or(Value::Null)) && derived_value.is_some()
+                iceberg_value = derived_value.unwrap_or(Value::Null);
+                builder.append_value(iceberg_value) && derived_value.is_some()
             }
         };
+        if let Some(tracker) = &mut self.scale_tracker {
+            tracker.add_value(iceberg_value);
+        }
         self.iceberg_column.has_unrepresentable_values |= !is_representable;
         is_stored
     }

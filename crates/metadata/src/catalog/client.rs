@@ -1,9 +1,17 @@
 //! What the catalog must know of the Iceberg library that sends a request.
 
 use axum::http::HeaderMap;
-use waterline_types::ColumnType;
+use waterline_types::{ColumnType, Value};
 
 use super::defects::Defect;
+
+/// ClickHouse checks a decimal for overflow only up to a precision of 18. The scales of factors add up, and an integer
+/// dividend is multiplied by 10^(2 * scale). At this scale 256 bits hold four factors, or a divisor of three.
+pub(super) const CLICKHOUSE_SCALE: u8 = 9;
+
+pub(super) fn is_rescaled_for_clickhouse(column_type: ColumnType) -> bool {
+    matches!(column_type, ColumnType::Decimal { precision: 19.., scale } if scale > CLICKHOUSE_SCALE)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientLibrary {
@@ -11,7 +19,11 @@ pub enum ClientLibrary {
     Java {
         version: (u32, u32),
     },
-    PyIceberg,
+    /// Also Polars, which loads tables through it.
+    PyIceberg {
+        /// Whether the process has the reader of added columns that `waterline connect` prints.
+        is_patched: bool,
+    },
     ClickHouse,
     Other,
 }
@@ -24,7 +36,8 @@ impl ClientLibrary {
         }
         let text = get_header("x-client-version");
         let Some(version) = text.strip_prefix("Apache Iceberg ") else {
-            return if text.starts_with("PyIceberg") { Self::PyIceberg } else { Self::Other };
+            let is_patched = get_header("x-waterline-patch") == "added-columns";
+            return if text.starts_with("PyIceberg") { Self::PyIceberg { is_patched } } else { Self::Other };
         };
         let mut numbers = version.split('.').map_while(|number| number.parse().ok());
         Self::Java { version: numbers.next().zip(numbers.next()).unwrap_or_default() }
@@ -36,7 +49,12 @@ impl ClientLibrary {
 
     pub(super) fn is_affected_by(self, defect: Defect) -> bool {
         match defect {
-            Defect::UnrepresentableValue | Defect::OutdatedEncoding | Defect::InexpressibleDefault => true,
+            Defect::UnrepresentableValue
+            | Defect::OutdatedEncoding
+            | Defect::InexpressibleDefault
+            | Defect::NondeterministicText => true,
+            Defect::IncomparableDefault => self == Self::PyIceberg { is_patched: false },
+            Defect::TimeOfDay | Defect::ExcessScale | Defect::UnknownScale => self == Self::ClickHouse,
             Defect::UnknownPrecision => false,
             Defect::AmbiguousName => !self.distinguishes_case(),
             Defect::UuidBounds => matches!(self, Self::Java { .. }),
@@ -47,7 +65,7 @@ impl ClientLibrary {
     }
 
     pub(super) fn distinguishes_case(self) -> bool {
-        self == Self::PyIceberg
+        matches!(self, Self::PyIceberg { .. })
     }
 
     /// Trino requests every name in lowercase, and DuckDB requests the first listed schema that matches in any case.
@@ -56,15 +74,35 @@ impl ClientLibrary {
         requested_name == name || folds_case && requested_name.to_lowercase() == name.to_lowercase()
     }
 
-    /// To divide an integer by a decimal, ClickHouse multiplies it by 10^(2 * scale), and checks for overflow only up
-    /// to a precision of 18. From a scale of 10, a 64-bit dividend needs its 256-bit decimal.
     pub(super) fn adapt_type(self, column_type: ColumnType) -> ColumnType {
         match (self, column_type) {
-            (Self::ClickHouse, ColumnType::Decimal { precision: 19.., scale: scale @ 10.. }) => {
-                ColumnType::Decimal { precision: 76, scale }
+            (Self::ClickHouse, _) if is_rescaled_for_clickhouse(column_type) => {
+                ColumnType::Decimal { precision: 76, scale: CLICKHOUSE_SCALE }
             }
+            // ClickHouse shifts Iceberg's `timestamp` to the session's time zone, but reads Parquet's as UTC.
+            (Self::ClickHouse, ColumnType::Timestamp) => ColumnType::TimestampTz,
             _ => column_type,
         }
+    }
+
+    /// Converts `value` to the type that `adapt_type` returns. That is exact in a column without an `ExcessScale`.
+    pub(super) fn adapt_value(self, column_type: ColumnType, value: Value<'_>) -> Value<'_> {
+        let divisor = match (column_type, self.adapt_type(column_type)) {
+            (ColumnType::Decimal { scale, .. }, ColumnType::Decimal { scale: adapted_scale, .. }) => {
+                10i128.pow((scale - adapted_scale).into())
+            }
+            _ => return value,
+        };
+        match value {
+            Value::Int(mantissa) => Value::WideInt(i128::from(mantissa) / divisor),
+            Value::WideInt(mantissa) => Value::WideInt(mantissa / divisor),
+            _ => value,
+        }
+    }
+
+    /// ClickHouse caches which row groups fail a condition, by table UUID, file and the condition's column names.
+    pub(super) fn needs_uuid_per_schema(self) -> bool {
+        self == Self::ClickHouse
     }
 
     /// ClickHouse percent-decodes the locations in the catalog's reply, but not those in metadata files.

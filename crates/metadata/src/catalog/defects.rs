@@ -4,11 +4,12 @@
 use std::collections::HashMap;
 
 use waterline_columnar::{
-    DataFile, Derivation, IcebergColumn, assign_parquet_names, compute_name_digest, convert_to_iceberg_value,
-    format_generated_name,
+    DataFile, Derivation, IcebergColumn, ScaleTracker, assign_parquet_names, compute_name_digest,
+    convert_to_iceberg_value, format_generated_name, get_iceberg_type,
 };
-use waterline_types::{Column, ColumnType, TableDescriptor};
+use waterline_types::{Column, ColumnType, TableDescriptor, Value};
 
+use super::client::{CLICKHOUSE_SCALE, ClientLibrary, is_rescaled_for_clickhouse};
 use super::schema::format_default;
 
 /// Parquet stores a decimal up to this precision as an integer, and a wider one as bytes.
@@ -30,10 +31,20 @@ pub enum Defect {
     UnknownPrecision,
     /// The file predates the column, which has a default.
     AbsentDefault,
+    /// The file predates the column, whose default is NULL or of a type that PyIceberg compares wrongly with a constant.
+    IncomparableDefault,
     /// In the file, another column has this column's name.
     ReusedName,
     /// Another column's name differs only in case.
     AmbiguousName,
+    /// Values with different bytes can be equal in PostgreSQL.
+    NondeterministicText,
+    /// The column is a `time`, which ClickHouse reads as an integer from any Iceberg table.
+    TimeOfDay,
+    /// A value needs more fractional digits than the type that ClickHouse is shown.
+    ExcessScale,
+    /// The file is of a format version before 4, which does not tell whether it has an `ExcessScale`.
+    UnknownScale,
 }
 
 impl Defect {
@@ -47,7 +58,14 @@ impl Defect {
                 | Self::UuidBounds
                 | Self::NarrowDecimal
                 | Self::UnknownPrecision
+                | Self::UnknownScale
         )
+    }
+
+    /// Whether a rewrite of the file with the same values removes the defect.
+    pub fn is_repairable(self) -> bool {
+        self.is_repaired_automatically()
+            || matches!(self, Self::AbsentDefault | Self::IncomparableDefault | Self::ReusedName)
     }
 
     /// Returns the rest of a sentence that starts with the column's name.
@@ -57,7 +75,7 @@ impl Defect {
                 "has a value that its Iceberg type cannot hold, such as NaN, infinity or a number with too many digits; \
                  change the value and run `waterline purge`"
             }
-            Self::OutdatedEncoding | Self::UuidBounds | Self::UnknownPrecision => {
+            Self::OutdatedEncoding | Self::UuidBounds | Self::UnknownPrecision | Self::UnknownScale => {
                 "is in files of an earlier format, which this engine would read wrongly; read a position after \
                  compaction has rewritten them"
             }
@@ -70,6 +88,22 @@ impl Defect {
             }
             Self::AbsentDefault => {
                 "was added with a default, which the filters of Iceberg Java before 1.12 ignore; run `waterline purge`"
+            }
+            Self::IncomparableDefault => {
+                "is missing from older files, which unpatched PyIceberg filters wrongly; execute the whole output of \
+                 `waterline connect`, or run `waterline purge`"
+            }
+            Self::NondeterministicText => {
+                "is citext or has a nondeterministic collation, and Iceberg engines compare text by bytes; set \
+                 analytics.allow_plain_text_comparison = true to serve it as plain text"
+            }
+            Self::TimeOfDay => {
+                "is a time, which ClickHouse reads as an integer of microseconds; add a stored generated column of \
+                 another type"
+            }
+            Self::ExcessScale => {
+                "has a value with more than 9 fractional digits, with which ClickHouse's arithmetic overflows without \
+                 an error; add a stored generated column that rounds it"
             }
             Self::AmbiguousName => "differs from another column only in case; rename one",
             Self::ReusedName => {
@@ -92,13 +126,49 @@ struct ExpectedColumn {
     is_untyped_text: bool,
     /// The defect of a file that predates the column.
     default_defect: Option<Defect>,
+    has_comparable_default: bool,
+    /// The fractional digits that the default needs. `None` unless ClickHouse is shown the column at a smaller scale.
+    default_scale: Option<u8>,
+}
+
+/// Returns the defect that `column` has in every file.
+pub(super) fn find_type_defect(column: &Column) -> Option<Defect> {
+    match column.column_type {
+        ColumnType::Time => Some(Defect::TimeOfDay),
+        ColumnType::Text => {
+            let sql_type = column.sql_type.as_ref()?;
+            let is_citext = !sql_type.is_enum && matches!(sql_type.get_unqualified_name(), "citext" | "citext[]");
+            (is_citext || !sql_type.has_byte_equality).then_some(Defect::NondeterministicText)
+        }
+        _ => None,
+    }
+}
+
+/// PyIceberg evaluates a filter on a column that a file lacks with Python's operators. For those `None != 3` is true,
+/// and a `date` or a `UUID` never equals the integer or the bytes of a constant.
+fn has_comparable_default(column: &Column) -> bool {
+    use ColumnType::*;
+    matches!(get_iceberg_type(column), Boolean | Int32 | Int64 | Decimal { .. } | Text)
+        && matches!(format_default(column, ClientLibrary::Other), Ok(Some(_)))
+}
+
+fn convert_default(column: &Column) -> Option<Value<'_>> {
+    convert_to_iceberg_value(column, column.decode_missing_value().ok()?)
 }
 
 fn find_default_defect(column: &Column) -> Option<Defect> {
-    if column.decode_missing_value().ok().and_then(|value| convert_to_iceberg_value(column, value)).is_none() {
+    if convert_default(column).is_none() {
         return Some(Defect::UnrepresentableValue);
     }
-    format_default(column).map_or(Some(Defect::InexpressibleDefault), |default| default.map(|_| Defect::AbsentDefault))
+    format_default(column, ClientLibrary::Other)
+        .map_or(Some(Defect::InexpressibleDefault), |default| default.map(|_| Defect::AbsentDefault))
+}
+
+fn find_default_scale(column: &Column) -> Option<u8> {
+    let column_type = get_iceberg_type(column);
+    let mut tracker = ScaleTracker::new(column_type).filter(|_| is_rescaled_for_clickhouse(column_type))?;
+    tracker.add_value(convert_default(column).unwrap_or(Value::Null));
+    Some(tracker.max_scale)
 }
 
 pub struct DefectFinder {
@@ -119,6 +189,8 @@ impl DefectFinder {
             derivation: Derivation::for_column(column),
             is_untyped_text: column.sql_type.is_none() && column.column_type == ColumnType::Text,
             default_defect: find_default_defect(column),
+            has_comparable_default: has_comparable_default(column),
+            default_scale: find_default_scale(column),
         });
         let parquet_name_digests = assign_parquet_names(table).iter().map(|name| compute_name_digest(name)).collect();
         Self { columns: columns.collect(), parquet_name_digests }
@@ -134,7 +206,7 @@ impl DefectFinder {
             (0..stored_columns.len()).filter(|&position| has_former_name(position)).collect();
         let version_1_statistics: Option<Vec<_>> =
             file.iceberg_columns.is_none().then(|| file.statistics.iter().collect());
-        let mut defects = Vec::new();
+        let (mut defects, column_count) = (Vec::new(), file.get_column_count());
         for column in &self.columns {
             let null_count = version_1_statistics.as_ref().and_then(|all| Some(all.get(column.position)?.null_count));
             let defect = match (stored_columns.get(column.position), null_count) {
@@ -148,13 +220,23 @@ impl DefectFinder {
                 (None, None) => column.default_defect,
             };
             defects.extend(defect.map(|defect| (column.position, defect)));
+            if column.position >= column_count && !column.has_comparable_default {
+                defects.push((column.position, Defect::IncomparableDefault));
+            }
+            if column.default_scale.is_some() {
+                let stored_scale = stored_columns.get(column.position).and_then(|stored| stored.max_scale);
+                match if column.position < column_count { stored_scale } else { column.default_scale } {
+                    Some(..=CLICKHOUSE_SCALE) => {}
+                    Some(_) => defects.push((column.position, Defect::ExcessScale)),
+                    None => defects.push((column.position, Defect::UnknownScale)),
+                }
+            }
             let has_same_name = |&position: &usize| {
                 position != column.position && get_name_digest(position) == Some(column.name_digest)
             };
             // The digest in a file of an earlier format version does not show that the name was generated.
-            let may_have_same_name = |position: usize| {
-                position != column.position && position < file.get_column_count() && has_former_name(position)
-            };
+            let may_have_same_name =
+                |position: usize| position != column.position && position < column_count && has_former_name(position);
             if get_name_digest(column.position) != Some(column.name_digest)
                 && renamed_positions.iter().any(has_same_name)
                 || column.namesake_position.is_some_and(may_have_same_name)

@@ -20,7 +20,7 @@ use waterline_columnar::{
     DeleteFile, FileId, FileInfo, FileName, FileReader, ICEBERG_PREFIX, View, compute_root_digest, convert_store_error,
     write_delete_file,
 };
-use waterline_protocol::analytics::{Tables, collect_partitions};
+use waterline_protocol::analytics::{AnalyticsConfig, Tables, collect_partitions};
 use waterline_types::{ControlState, Lsn, Result, TableDescriptor, TableId, error};
 
 use super::ClientLibrary;
@@ -69,8 +69,9 @@ struct Expiring<T> {
     expires_at: Instant,
 }
 
-/// The table, the schema id, the manifest number, the position and the id of the first copy.
-type TableKey = (TableId, u64, u64, Lsn, Option<FileId>);
+/// The table, the schema id, the manifest number, the position, the id of the first copy, and whether the table's UUID
+/// depends on the schema.
+type TableKey = (TableId, u64, u64, Lsn, Option<FileId>, bool);
 
 pub struct Publisher {
     store: Arc<dyn ObjectStore>,
@@ -143,6 +144,7 @@ impl Publisher {
         position: &ResolvedPosition,
         table: &Arc<TableDescriptor>,
         client: ClientLibrary,
+        config: &AnalyticsConfig,
     ) -> Result<TableSource> {
         let view = View::new(self.reader.clone(), position.manifest.clone(), position.lsn);
         let partitions = collect_partitions(&position.control.tables, table);
@@ -169,7 +171,7 @@ impl Publisher {
         let control = Arc::new(ControlState { tables, ..ControlState::default() });
         let mut manifest = Manifest { watermark: position.lsn, control, ..Manifest::clone(&position.manifest) };
         manifest.tables.extend(copies.tables.iter().cloned());
-        let mut source = TableSource::new(&manifest, table.id, client)?;
+        let mut source = TableSource::new(&manifest, table.id, client, config)?;
         source.copy_ids.clone_from(&copies.ids);
         Ok(source)
     }
@@ -181,6 +183,7 @@ impl Publisher {
             manifest_number,
             source.watermark,
             source.copy_ids.first().copied(),
+            source.client.needs_uuid_per_schema(),
         );
         Ok(get_or_create(&self.tables, key, self.write_table(source)).await?.value)
     }

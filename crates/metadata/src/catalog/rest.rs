@@ -339,7 +339,7 @@ async fn resolve_table(
             check_name_is_unique(table, principal, &position.control.tables)?;
         }
         let latest = catalog.positions.get_latest()?;
-        let source = catalog.publisher.prepare_source(position, table, client).await?;
+        let source = catalog.publisher.prepare_source(position, table, client, &catalog.config.analytics).await?;
         let omitted_column = source.omitted_columns.iter().min_by_key(|(_, defect)| defect.is_repaired_automatically());
         let Some((column, defect)) = omitted_column.filter(|_| client.matches_name(name, &table.name)) else {
             return Ok((namespace, source));

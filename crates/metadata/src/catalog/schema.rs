@@ -19,7 +19,7 @@ pub fn build_schema(table: &TableDescriptor, first_defaulted_position: usize, cl
         let mut field =
             json!({ "id": table.get_field_id(position), "name": column.name, "required": false, "type": column_type });
         if position >= first_defaulted_position
-            && let Some(default) = format_default(column)?
+            && let Some(default) = format_default(column, client)?
         {
             field["initial-default"] = default;
         }
@@ -50,13 +50,14 @@ fn format_type(column_type: ColumnType) -> String {
 }
 
 /// Returns `None` if rows that predate the column read as null.
-pub(super) fn format_default(column: &Column) -> Result<Option<Json>> {
+pub(super) fn format_default(column: &Column, client: ClientLibrary) -> Result<Option<Json>> {
     let value = column.decode_missing_value()?;
     if value == Value::Null {
         return Ok(None);
     }
-    let default =
-        convert_to_iceberg_value(column, value).and_then(|value| format_value(get_iceberg_type(column), value));
+    let column_type = get_iceberg_type(column);
+    let default = convert_to_iceberg_value(column, value)
+        .and_then(|value| format_value(client.adapt_type(column_type), client.adapt_value(column_type, value)));
     let default = default.ok_or_else(|| {
         error!(Unsupported, "Iceberg cannot express the default of column {:?}; use the query server", column.name)
     })?;

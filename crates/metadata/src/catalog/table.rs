@@ -9,12 +9,12 @@ use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{
     DELETE_FILE_PATH_FIELD_ID, DataFile, DeleteFile, Derivation, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX,
 };
-use waterline_protocol::analytics::collect_partitions;
+use waterline_protocol::analytics::{AnalyticsConfig, collect_partitions};
 use waterline_types::{Lsn, Result, TableDescriptor, TableId, error};
 
 use super::avro::{Content, FileEntry, SEQUENCE_NUMBER};
 use super::client::ClientLibrary;
-use super::defects::{Defect, DefectFinder};
+use super::defects::{Defect, DefectFinder, find_type_defect};
 use super::schema::{build_schema, encode_bound};
 
 /// The mean number of files in an Iceberg manifest. A fold rewrites about one manifest of each kind.
@@ -28,6 +28,7 @@ type Partition = (Arc<TableDescriptor>, Arc<TableFiles>);
 pub struct TableSource {
     pub descriptor: TableDescriptor,
     pub(super) schema: Json,
+    pub(super) client: ClientLibrary,
     pub watermark: Lsn,
     pub(super) manifest: Manifest,
     /// The table itself and its partitions, if they have files.
@@ -54,13 +55,16 @@ pub(super) enum FileGroup<'a> {
 impl TableSource {
     /// Leaves out the columns that `client` would read wrongly. Fails if a partition's files would be misread under the
     /// table's schema.
-    pub fn new(manifest: &Manifest, table: TableId, client: ClientLibrary) -> Result<Self> {
+    pub fn new(manifest: &Manifest, table: TableId, client: ClientLibrary, config: &AnalyticsConfig) -> Result<Self> {
         let descriptor = &manifest.control.tables[&table];
         let partitions: Vec<_> = collect_partitions(&manifest.control.tables, descriptor)
             .into_iter()
             .filter_map(|partition| Some((partition.clone(), manifest.tables.get(&partition.id)?.clone())))
             .collect();
-        let omitted_columns = find_defective_columns(descriptor, &partitions, client);
+        let is_allowed = |defect| defect == Defect::NondeterministicText && config.allow_plain_text_comparison;
+        let omitted_columns = find_defective_columns(descriptor, &partitions, |defect| {
+            client.is_affected_by(defect) && !is_allowed(defect)
+        });
         let mut descriptor = TableDescriptor::clone(descriptor);
         descriptor
             .columns
@@ -75,6 +79,7 @@ impl TableSource {
         };
         Ok(Self {
             schema: build_schema(&descriptor, first_defaulted_position, client)?,
+            client,
             descriptor,
             watermark: manifest.watermark,
             manifest: manifest.clone(),
@@ -132,7 +137,10 @@ impl TableSource {
         });
         // Iceberg's Java library refuses a table whose UUID has changed, and TRUNCATE changes the id in storage.
         let TableDescriptor { database, namespace, name, .. } = &self.descriptor;
-        let identity = json!([location, database, namespace, name]).to_string();
+        let mut identity = json!([location, database, namespace, name]).to_string();
+        if self.client.needs_uuid_per_schema() {
+            identity += &schema.to_string();
+        }
         let mut metadata = json!({
             "format-version": 2,
             "table-uuid": uuid::Uuid::new_v5(&uuid::Uuid::NAMESPACE_URL, identity.as_bytes()).to_string(),
@@ -181,13 +189,16 @@ impl TableSource {
 fn find_defective_columns(
     table: &TableDescriptor,
     partitions: &[Partition],
-    client: ClientLibrary,
+    is_refused: impl Fn(Defect) -> bool,
 ) -> BTreeMap<String, Defect> {
     let mut columns = BTreeMap::new();
     let mut names_by_lowercase = BTreeMap::new();
     for column in table.columns.iter().filter(|column| !column.is_dropped) {
+        if let Some(defect) = find_type_defect(column).filter(|&defect| is_refused(defect)) {
+            columns.insert(column.name.clone(), defect);
+        }
         if let Some(other_name) = names_by_lowercase.insert(column.name.to_lowercase(), &column.name)
-            && client.is_affected_by(Defect::AmbiguousName)
+            && is_refused(Defect::AmbiguousName)
         {
             columns.extend([other_name, &column.name].map(|name| (name.clone(), Defect::AmbiguousName)));
         }
@@ -195,7 +206,7 @@ fn find_defective_columns(
     for (partition, files) in partitions {
         let finder = DefectFinder::new(partition);
         let defects = files.get_data_files().values().flat_map(|file| finder.find_defects(file));
-        for (position, defect) in defects.filter(|&(_, defect)| client.is_affected_by(defect)) {
+        for (position, defect) in defects.filter(|&(_, defect)| is_refused(defect)) {
             let reported_defect = columns.entry(partition.columns[position].name.clone()).or_insert(defect);
             *reported_defect = defect.min(*reported_defect);
         }
@@ -298,7 +309,8 @@ fn build_data_entry(file: &DataFile, table: &TableDescriptor, source: &TableSour
         }
         let field_id = table.get_field_id(position);
         entry.null_counts.push((field_id, statistics.null_count));
-        let [lower, upper] = [statistics.min, statistics.max].map(|bound| encode_bound(column.column_type, bound));
+        let [lower, upper] = [statistics.min, statistics.max]
+            .map(|bound| encode_bound(column.column_type, source.client.adapt_value(column.column_type, bound)));
         // The bounds are those of the stored column.
         if let (Some(lower), Some(upper), None) = (lower, upper, Derivation::for_column(column)) {
             entry.lower_bounds.push((field_id, lower));

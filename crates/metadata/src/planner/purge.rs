@@ -71,7 +71,7 @@ impl<'a> PurgeRules<'a> {
 
     /// Returns whether `waterline purge` at `lsn` rewrites `file`.
     fn is_purged_on_request(&self, file: &DataFile, lsn: Lsn) -> bool {
-        self.has_obsolete_data(file, lsn) || self.has_defect(file, |defect| defect != Defect::UnrepresentableValue)
+        self.has_obsolete_data(file, lsn) || self.has_defect(file, Defect::is_repairable)
     }
 }
 
