@@ -7,4 +7,4 @@
 - **Limit:** a log without an id that ends below the watermark does not campaign. The command then fails with "no log leader answered", which does not name `waterline restore`.
 - **Cost:** one replay of the records above the logged watermark (not measured).
 - **Test:** `tests/regressions/test_override_at_upgrade_accepts_diverged_log.py`.
-- **Archives:** the test was skipped without a build of a0916a8. It now opens `format-2-diverged-log`, which that build wrote.
+- **Archives:** the test was skipped without a build of a0916a8. It now opens `format-2-diverged-log`, which that build wrote. It fails if the fix is removed.

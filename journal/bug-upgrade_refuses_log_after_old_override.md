@@ -7,4 +7,4 @@
 - **Limit:** an epoch is not random. A foreign bucket that had such an override, with the same epoch and a watermark within the log, passes this check.
 - **Cost:** one more manifest lookup after a mismatch (not measured).
 - **Tests:** `tests/regressions/test_upgrade_refuses_log_after_old_override.py`, `epoch_identifies_the_writer_only_if_its_activation_was_not_folded`.
-- **Archives:** the test was skipped without a build of a0916a8. It now opens `format-2-lossy-override` and `format-2-lossless-override`, which that build wrote.
+- **Archives:** the test was skipped without a build of a0916a8. It now opens `format-2-lossy-override` and `format-2-lossless-override`, which that build wrote. It fails if the fix is removed.

@@ -7,4 +7,4 @@
 - **Cost:** none.
 - **Limit:** a restart with a foreign prefix between the first election and the first fold is refused only by its watermark. A log disk without an id whose manifests are no longer retained cannot be compared.
 - **Test:** `tests/regressions/test_upgraded_cluster_serves_foreign_prefix.py`.
-- **Archives:** the test was skipped without a build of a0916a8. It now opens `format-2-production` and `format-2-staging`, which that build wrote.
+- **Archives:** the test was skipped without a build of a0916a8. It now opens `format-2-production` and `format-2-staging`, which that build wrote. It fails if the fix is removed.

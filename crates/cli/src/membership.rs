@@ -194,7 +194,13 @@ async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
     let restarting_nodes = nodes.zip(reports).filter_map(|(node, report)| report.and(Some(node))).collect();
     let mut is_accepted = false;
     for (node, peer, _) in running {
-        match peer.call_with_timeout(&AcceptDataLossRisk { timeline }, STATUS_TIMEOUT).await {
+        let request = AcceptDataLossRisk { timeline };
+        let mut result = peer.call_with_timeout(&request, STATUS_TIMEOUT).await;
+        // A node closes its earlier connections when it learns the timeline from one that has already accepted.
+        if result.as_ref().is_err_and(|error| error.is_retryable()) {
+            result = peer.call_with_timeout(&request, STATUS_TIMEOUT).await;
+        }
+        match result {
             Ok(()) => {
                 is_accepted = true;
                 println!("{} now trusts its disk", node.name);

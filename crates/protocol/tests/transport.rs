@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use waterline_protocol::config::{RequestBatching, Secret};
 use waterline_protocol::define_service;
 use waterline_protocol::transport::{Listener, Peer, ReplyBatch, Transport};
-use waterline_types::ErrorKind;
+use waterline_types::{ClusterVersion, ErrorKind};
 
 #[derive(Serialize, Deserialize)]
 struct Echo {
@@ -130,6 +130,22 @@ async fn a_wrong_secret_is_refused() {
     let (address, _server) = start_server("127.0.0.1:0").await;
     let peer = Peer::<TestRequest>::new(&create_transport("other"), &address);
     assert_eq!(peer.call(&build_echo("", 0)).await.unwrap_err().kind, ErrorKind::Unauthorized);
+}
+
+#[tokio::test]
+async fn an_open_connection_ends_when_the_cluster_version_passes_its_own() {
+    let transport = create_transport("secret");
+    let listener = Listener::bind(&transport, "127.0.0.1:0").await.unwrap();
+    let peer = Peer::<TestRequest>::new(&create_transport("secret"), &listener.get_address().unwrap().to_string());
+    tokio::spawn(listener.serve(|request| {
+        let TestRequest::Discard(Discard, responder) = request else { return };
+        responder.send(Ok(()));
+    }));
+    peer.call(&Discard).await.unwrap();
+    transport.set_cluster_version(ClusterVersion(99));
+    assert_eq!(peer.call(&Discard).await.unwrap_err().kind, ErrorKind::Unavailable);
+    let error = peer.call(&Discard).await.unwrap_err();
+    assert!(error.message.ends_with("protocol version 4, and the cluster has version 99"), "{error}");
 }
 
 #[tokio::test]
