@@ -18,7 +18,14 @@ The leader's clock when it seals a batch is after the submission and before the 
 tell it from an exact time. The time of the batch's first record lacks that property. The driver already read the clock in each step.
 Timestamps are not forced to increase: one leader with a clock years ahead would freeze them for years. PostgreSQL's can decrease too.
 
-In total a commit grows by 1 byte, its empty list of attachments, and a batch by 10. Throughput was not measured.
+In total a commit grows by 1 byte, its empty list of attachments, and a batch by 10. The table has the log's counters in
+three alternating runs of the standard mix, with 64 clients for 5 s on development builds. The machine was busy, so throughput was not
+compared, and a batch had only 3.4 to 4.0 commits. The header's share falls with larger batches, which were not measured.
+
+| Bytes for each commit | cd63ffc | Format 4 |
+|---|---|---|
+| Records before compression | 283.3, 283.0, 284.8 | 284.7, 284.7, 285.9 |
+| Stored batches | 216.2, 215.7, 213.9 | 221.5, 220.6, 218.2 |
 
 ## Versions
 
