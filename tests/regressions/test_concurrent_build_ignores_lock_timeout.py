@@ -2,8 +2,6 @@
 
 from concurrent.futures import wait
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import get_summary, open_sessions
 
@@ -28,7 +26,6 @@ def build_index_beside_writer(cluster: Cluster, is_committed: bool) -> str:
         return get_summary(build)
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_open_writer(shared_cluster: Cluster) -> None:
     assert build_index_beside_writer(shared_cluster, is_committed=False) == "55P03"
 

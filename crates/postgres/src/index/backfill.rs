@@ -5,7 +5,7 @@
 //! newest versions, so it is ordered against their writers like any other transaction.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pgrx::pg_guard;
@@ -17,10 +17,10 @@ use waterline_types::{ErrorKind, Replaced, Result};
 use super::layout::{Evaluator, IndexKind, IndexLayout};
 use super::violation;
 use crate::ddl::store::{self, Storage};
-use crate::error::raise_error;
+use crate::error::{Report, raise_error};
 use crate::ffi::Datums;
 use crate::scan::RowReader;
-use crate::{ddl, handle, relation, slot, snapshot};
+use crate::{ddl, handle, relation, settings, slot, snapshot};
 
 const ROWS_PER_TRANSACTION: usize = 1024;
 /// Only a transaction of one row waits for a lock. Once it holds that row, it waits so briefly that no writer becomes a
@@ -68,9 +68,13 @@ struct Backfill {
 
 impl Backfill {
     unsafe fn index_rows(&self, keys: &[Bytes]) {
-        let mut has_deadlocked = false;
+        let (start_time, mut has_deadlocked) = (Instant::now(), false);
+        let has_timed_out = || settings::get_lock_timeout().is_some_and(|timeout| start_time.elapsed() >= timeout);
         while let Err(error) = store::try_run_separately(|storage| self.commit_entries(storage, keys)) {
             match error.kind {
+                ErrorKind::LockNotAvailable if keys.len() == 1 && has_timed_out() => {
+                    Report::new("55P03", "canceling statement due to lock timeout").raise()
+                }
                 ErrorKind::LockNotAvailable | ErrorKind::SerializationFailure => {}
                 // A retry resolves a cycle through the row's queue, but not one through this session's own locks.
                 ErrorKind::Deadlock if !has_deadlocked => has_deadlocked = true,
@@ -84,9 +88,9 @@ impl Backfill {
     }
 
     unsafe fn commit_entries(&self, storage: &mut Storage, keys: &[Bytes]) -> Result<()> {
-        // The wait for the row holds no lock. A timeout would lose its position in the queue of a hot row.
+        // The wait for the row holds no lock. A retry would lose its position in the queue of a hot row.
         let (row_wait_policy, wait_policy) = match keys {
-            [_] => (WaitPolicy::Block, SINGLE_ROW_WAIT),
+            [_] => (ddl::get_wait_policy(), SINGLE_ROW_WAIT),
             _ => (WaitPolicy::NoWait, WaitPolicy::NoWait),
         };
         let (table_id, index_id) = (relation::get_storage_id(self.table), self.layout.id);
