@@ -54,7 +54,7 @@ proptest! {
         check_call::<log::LogRequest, FollowChanges>(&bytes);
         check_calls!(&bytes, page::PageRequest, [
             Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables,
-            GetWaitGraph, ReportWaits, TraceVersions, GetLayerSummary, CopyVersions
+            GetWaitGraph, ReportWaits, TraceVersions, GetLayerSummary, CopyVersions, PollLockConflicts
         ]);
     }
 

@@ -17,7 +17,7 @@ use waterline_types::{
     ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, ShardSet, TableId, TransactionId, WriteBatch,
 };
 
-use crate::{RowBatch, RowCache, ScanOptions};
+use crate::{LockSlots, RowBatch, RowCache, ScanOptions, SlotRange};
 
 /// Executes the requests of one transaction at a time.
 pub trait Storage {
@@ -27,6 +27,11 @@ pub trait Storage {
     fn end_reads(&mut self);
 
     fn get_row_cache(&self) -> Option<&RowCache>;
+
+    /// Must return the same slots for as long as `self` lives. Without any, no lock is provisional.
+    fn get_lock_slots(&self) -> Option<&LockSlots> {
+        None
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -244,6 +249,8 @@ pub struct LockRequest {
     pub min_lsn: Lsn,
     /// The statement has taken a read position, so the routes already show which owners were deposed before it.
     pub has_read_position: bool,
+    /// Makes the locks on `targets` provisional. There must be no `checks`, and `wait_policy` must be `NoWait`.
+    pub slot_range: Option<SlotRange>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

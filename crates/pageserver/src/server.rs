@@ -15,7 +15,7 @@ use waterline_types::{Error, Lsn, Result, error};
 use crate::background::purge_layers;
 use crate::cold::ColdReader;
 use crate::deferred_requests::DeferredRequests;
-use crate::locks::{Completion, LockTable};
+use crate::locks::{Completion, ConflictPolls, LockTable};
 use crate::reads::{PointRead, ReadLimit, check_ranges_unchanged, trace_versions};
 use crate::resident::ResidentLoader;
 use crate::saved_manifest::SavedManifest;
@@ -49,6 +49,8 @@ pub struct Server {
     pub request_runtime: Handle,
     pub wait_reports: Mutex<WaitReports>,
     locks: Mutex<Locks>,
+    /// Locked only while `locks` is held.
+    conflict_polls: Mutex<ConflictPolls>,
     /// Raised while `locks` is held, after the rows are in the store and before their locks are released.
     applied_lsn: AtomicU64,
     /// Whether replay has reached the end of the log since the process started.
@@ -85,6 +87,7 @@ impl Server {
             usage: UsageTracker::new(),
             wait_reports: Mutex::default(),
             locks: Mutex::new(locks),
+            conflict_polls: Mutex::default(),
             applied_lsn: applied_lsn.0.into(),
             is_caught_up: false.into(),
             min_lock_lsn: 0.into(),
@@ -105,10 +108,17 @@ impl Server {
     pub fn update_locks<R>(self: &Arc<Self>, update: impl FnOnce(&mut Locks) -> R) -> R {
         let mut locks = self.locks.lock();
         let result = update(&mut locks);
-        let completions = locks.take_completions();
+        let completions = self.finish_lock_update(&mut locks);
         drop(locks);
         completions.into_iter().for_each(|completion| self.complete_lock(completion));
         result
+    }
+
+    fn finish_lock_update(&self, locks: &mut Locks) -> Vec<Completion<Responder<LockReply>>> {
+        if locks.has_conflicts() {
+            self.conflict_polls.lock().answer_polls(locks);
+        }
+        locks.take_completions()
     }
 
     /// Publishes that the store holds the log through `lsn`, together with the lock releases up to there.
@@ -117,7 +127,7 @@ impl Server {
             let mut locks = self.locks.lock();
             self.applied_lsn.fetch_max(lsn.0, Ordering::SeqCst);
             release_locks(&mut locks);
-            locks.take_completions()
+            self.finish_lock_update(&mut locks)
         };
         let requests = self.deferred_requests.lock().take_ready_requests(lsn);
         if !completions.is_empty() || !requests.is_empty() {
@@ -183,6 +193,13 @@ impl Server {
                 self.update_locks(|locks| locks.release_locks(&request));
                 responder.send(Ok(()));
             }
+            PageRequest::PollLockConflicts(request, responder) => self.update_locks(|locks| {
+                request
+                    .resolutions
+                    .iter()
+                    .for_each(|(conflict, resolution)| locks.resolve_conflict(*conflict, resolution));
+                self.conflict_polls.lock().insert_poll(request.session, responder);
+            }),
             PageRequest::HandOverRow(request, responder) => {
                 self.update_locks(|locks| locks.hand_over_row(request));
                 responder.send(Ok(()));
@@ -332,6 +349,7 @@ pub fn reject_request(request: PageRequest, error: Error) {
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitEdges(_, responder) | PageRequest::ReportWaits(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitGraph(_, responder) => responder.send(Err(error)),
+        PageRequest::PollLockConflicts(_, responder) => responder.send(Err(error)),
         PageRequest::TraceVersions(_, responder) => responder.send(Err(error)),
         PageRequest::GetLayerSummary(_, responder) => responder.send(Err(error)),
         PageRequest::CopyVersions(_, responder) => responder.send(Err(error)),

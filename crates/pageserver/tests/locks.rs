@@ -11,8 +11,8 @@ use waterline_protocol::page::LockMode::{
     self, Increment, InsertOrDelete, KeyShare, NoKeyUpdate, Probe, Share, Update,
 };
 use waterline_protocol::page::{
-    Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, ValidateReads, WaitEdge, WaitGraph,
-    get_commit_lock_table,
+    Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, Resolution, ValidateReads, WaitEdge,
+    WaitGraph, get_commit_lock_table,
 };
 use waterline_types::{
     Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
@@ -736,4 +736,69 @@ fn shared_advisory_request_overtakes_a_waiter_only_to_end_a_cycle() {
     find_victims(&[owner.build_wait_graph()], Epoch(2)).iter().for_each(|victim| owner.0.fail_deadlock_victim(victim));
     assert_eq!(owner.take_outcomes(), [(2, Ok(()))]);
     assert_eq!(owner.release_requests(3, 2, 2), [(3, Err(ErrorKind::Canceled)), (4, Ok(()))]);
+}
+
+fn build_provisional_request(number: u32, ids: impl IntoIterator<Item = i64>, mode: LockMode) -> Lock {
+    Lock { wait: LockWait::Provisional { min_number: 0 }, ..build_request(1, number, ids, mode) }
+}
+
+impl Owner {
+    fn try_lock_row(&mut self, slot: u32, id: i64) -> Option<Outcome> {
+        self.send_request(Lock { wait: LockWait::Never, ..build_request(slot, 1, [id], Update) })
+    }
+
+    fn resolve_conflict(&mut self, resolution: &Resolution) -> Vec<(u32, Outcome)> {
+        let [conflict] = self.0.list_conflicts(SESSION)[..] else { panic!("expected exactly one conflict") };
+        self.0.resolve_conflict(conflict, resolution);
+        self.take_outcomes()
+    }
+}
+
+#[test]
+fn a_provisional_lock_is_revoked_or_confirmed_despite_escalation() {
+    let mut owner = Owner::with_limits(2, 1000);
+    assert_eq!(owner.send_request(build_provisional_request(1, 1..=3, Update)), GRANTED);
+    assert_eq!(owner.try_lock_row(2, 1), None);
+    assert_eq!(owner.list_wait_edges(None), []);
+    assert_eq!(owner.resolve_conflict(&Resolution::Confirmed), [(2, Err(ErrorKind::LockNotAvailable))]);
+    assert_eq!(owner.try_lock_row(3, 1), Some(Err(ErrorKind::LockNotAvailable)));
+    assert_eq!([owner.try_lock_row(4, 2), owner.try_lock_row(5, 2)], [None, None]);
+    assert_eq!(
+        owner.resolve_conflict(&Resolution::Revoked(0..=1)),
+        [(4, Ok(())), (5, Err(ErrorKind::LockNotAvailable))]
+    );
+    assert_eq!(owner.lock_row(1, 2, 2, Update), None);
+}
+
+#[test]
+fn a_revocation_spares_a_lock_that_another_request_relies_on() {
+    let mut owner = Owner::new();
+    owner.send_request(build_provisional_request(1, [1], Update));
+    assert_eq!(owner.lock_row(2, 1, 1, Update), None);
+    owner.send_request(build_provisional_request(2, [1], Update));
+    assert_eq!(owner.resolve_conflict(&Resolution::Revoked(0..=1)), []);
+    assert_eq!(owner.lock_row(1, 3, 1, Update), GRANTED);
+    owner.send_request(build_provisional_request(4, [1], Update));
+    assert_eq!(owner.resolve_conflict(&Resolution::Revoked(0..=4)), []);
+    assert!(!owner.0.has_conflicts());
+}
+
+#[test]
+fn a_provisional_lock_conflicts_once_the_other_holders_have_ended() {
+    let mut owner = Owner::new();
+    owner.lock_row(0, 1, 1, KeyShare);
+    assert_eq!(owner.lock_row(2, 1, 1, Update), None);
+    assert_eq!(owner.send_request(build_provisional_request(1, [1], NoKeyUpdate)), GRANTED);
+    assert_eq!(owner.commit_transaction(0), []);
+    assert_eq!(owner.resolve_conflict(&Resolution::Revoked(0..=1)), [(2, Ok(()))]);
+}
+
+#[test]
+fn an_unresolved_conflict_confirms_all_locks_of_its_holder() {
+    let mut owner = Owner::new();
+    owner.send_request(build_provisional_request(1, 1..=2, Update));
+    assert_eq!(owner.try_lock_row(2, 1), None);
+    owner.0.expire_conflicts(std::time::Duration::from_secs(3));
+    assert_eq!(owner.take_outcomes(), [(2, Err(ErrorKind::LockNotAvailable))]);
+    assert_eq!(owner.try_lock_row(3, 2), Some(Err(ErrorKind::LockNotAvailable)));
 }

@@ -32,6 +32,7 @@ define_service! {
         GetLayerSummary -> LayerSummary,
         CopyVersions -> VersionPage,
         PurgeLayers -> (),
+        PollLockConflicts -> Vec<LockConflict>,
     }
 }
 
@@ -161,13 +162,41 @@ pub enum LockWait {
     Always,
     /// Fails with `KeyInTransition` as soon as another transaction holds the key in mode `InsertOrDelete`.
     WhileKeyIsStable,
-    /// Fails with `LockNotAvailable`.
+    /// Fails with `LockNotAvailable`. It waits only for the resolution of a [`LockConflict`].
     Never,
-    /// As `Never`, for keys that are being inserted. If one exists, the owner releases the request before it replies.
+    /// Fails at once, for keys that are being inserted. If one exists, the owner releases the request before it replies.
     NeverAndOnlyIfAbsent,
     /// Reserves the rows for increments instead of locking them: a later grant that conflicts with `Increment` names the
     /// transaction. If a row has a conflicting holder or a waiter, the reply has the versions but no epochs.
     Revocable,
+    /// Fails with `LockNotAvailable`, even for a provisional holder. The locks are provisional: a request that meets one
+    /// causes a [`LockConflict`]. Those of the transaction's requests below `min_number` stop being provisional.
+    Provisional {
+        min_number: u32,
+    },
+}
+
+/// A request waits for a provisional lock of `holder`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LockConflict {
+    pub holder: TransactionId,
+    /// From `hash_table_key_to_u64`.
+    pub key_hash: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resolution {
+    /// The holder may rely on the lock.
+    Confirmed,
+    /// The holder will never rely on a provisional lock of the key from a request with one of these numbers.
+    Revoked(std::ops::RangeInclusive<u32>),
+}
+
+/// Applies `resolutions`, waits until the transactions of `session` have unresolved conflicts, and returns them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollLockConflicts {
+    pub session: SessionId,
+    pub resolutions: Vec<(LockConflict, Resolution)>,
 }
 
 /// Locks keys, present or absent, and returns their newest committed versions. Locking a held key again is harmless.

@@ -218,6 +218,12 @@ impl KeyRange {
     }
 }
 
+/// Identifies a key in the lock tables of page servers, and in the filters of their stored layers.
+#[inline]
+pub fn hash_table_key_to_u64(table: crate::TableId, key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key) ^ u64::from(table.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
 /// Identifies a key in the row caches of compute nodes. A collision only invalidates an entry needlessly.
 #[inline]
 pub fn hash_table_key(table: crate::TableId, key: &[u8]) -> u32 {

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tempfile::TempDir;
 use waterline_pageserver::get_required_lsn;
-use waterline_pageserver::locks::{Completion, EdgeCollector, LockLimits, LockTable};
+use waterline_pageserver::locks::{Completion, ConflictPolls, EdgeCollector, LockLimits, LockTable};
 use waterline_protocol::Role;
 use waterline_protocol::change_batch::Change;
-use waterline_protocol::page::{Changes, LockReply, LockTarget, PageRequest};
+use waterline_protocol::page::{Changes, LockReply, LockTarget, PageRequest, Resolution};
 use waterline_protocol::transport::Responder;
 use waterline_types::{ControlState, Lsn, ProcessId, Record, RowVersion, SessionId, ShardId};
 
@@ -24,6 +24,7 @@ struct PageServer {
     process: ProcessId,
     replica: Replica,
     locks: LockTable<Responder<LockReply>>,
+    conflict_polls: ConflictPolls,
     /// These wait for replay, until the next heartbeat at most.
     deferred_requests: Vec<PageRequest>,
     /// `None` until a manifest is loaded, and in a run with a planted fault.
@@ -88,6 +89,7 @@ impl PageServer {
             process: host.draw_process_id(),
             replica: Replica::new(control, accounts),
             locks,
+            conflict_polls: ConflictPolls::default(),
             row_store: None,
         }
     }
@@ -152,6 +154,16 @@ impl PageServer {
                 });
                 responder.send(Ok(Changes { changes: changes.collect(), is_complete: true, ..Changes::default() }));
             }
+            PageRequest::PollLockConflicts(request, responder) => {
+                for (conflict, resolution) in &request.resolutions {
+                    self.locks.resolve_conflict(*conflict, resolution);
+                    self.host.world.model.borrow_mut().count_event(match resolution {
+                        Resolution::Confirmed => "confirmed provisional locks",
+                        Resolution::Revoked(_) => "revoked provisional locks",
+                    });
+                }
+                self.conflict_polls.insert_poll(request.session, responder);
+            }
             PageRequest::HandOverRow(request, _) => self.locks.hand_over_row(request),
             PageRequest::GetWaitEdges(request, responder) => {
                 let mut collector = EdgeCollector::new(Some(request.session));
@@ -170,6 +182,7 @@ impl PageServer {
     }
 
     fn answer_waiters(&mut self) {
+        self.conflict_polls.answer_polls(&self.locks);
         self.locks.take_completions().into_iter().for_each(|completion| self.answer_request(completion));
     }
 

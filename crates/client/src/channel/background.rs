@@ -36,18 +36,17 @@ impl BackgroundRequests {
 }
 
 impl Channel {
-    pub(super) fn start_locks(
-        &mut self,
-        LockRequest { request_number, checks, targets, min_lsn, .. }: LockRequest,
-    ) -> Reply {
+    pub(super) fn start_locks(&mut self, request: LockRequest) -> Reply {
         let (client, transaction) = self.get_or_begin_transaction();
+        let provisional_wait = transaction.register_provisional_request(client, &request);
+        let LockRequest { request_number, checks, targets, min_lsn, .. } = request;
         let targets: Vec<_> = checks.into_iter().map(build_check_target).chain(targets).collect();
         let id = transaction.create_lock_call(client, request_number, &targets).transaction;
         let task_client = client.clone();
         transaction.background.locks = Some(AbortOnDropHandle::new(client.0.runtime.spawn(async move {
             // The position shows which owners are deposed, and the schema that the others must have applied.
             task_client.fetch_read_position().await?;
-            let call = LockCall { min_lsn, ..LockCall::new(&task_client, id, request_number) };
+            let call = LockCall { min_lsn, provisional_wait, ..LockCall::new(&task_client, id, request_number) };
             call.lock_targets(&targets, WaitPolicy::NoWait).await
         })));
         Reply::Done

@@ -30,6 +30,11 @@ impl<S: Storage> Transaction<S> {
             .is_some()
     }
 
+    /// Sends the batch, and starts another.
+    pub(super) async fn flush_announcements(&mut self) -> Result<()> {
+        self.send_announcements().await.map(|()| self.begin_announcements())
+    }
+
     pub async fn send_announcements(&mut self) -> Result<()> {
         if let Some(batch) = self.announcements.take().filter(|batch| !batch.targets.is_empty()) {
             self.request_locks(batch.targets, WaitPolicy::Block, false).await?;

@@ -12,7 +12,8 @@ use waterline_types::{Lsn, Result, RowVersion, TableId};
 
 use super::Transaction;
 use super::mode::Access;
-use crate::request::{Reply, Request};
+use crate::lock_slots::SlotNumber;
+use crate::request::{LockRequest, Reply, Request};
 use crate::{Storage, WaitPolicy};
 
 const CHECKS_PER_ATTEMPT: usize = 8 * 1024;
@@ -30,6 +31,7 @@ enum Purpose {
     Versions {
         targets: Vec<LockTarget>,
         expected_lsns: Vec<Lsn>,
+        first_slot: Option<SlotNumber>,
     },
 }
 
@@ -45,12 +47,13 @@ impl<S: Storage> Transaction<S> {
             return self.check_inserts().await;
         }
         if self.has_pending_checks() {
-            self.start_attempt(Vec::new(), Purpose::Checks(self.pending_checks.len())).await?;
+            let request = self.build_lock_request(Vec::new(), WaitPolicy::NoWait);
+            self.start_attempt(request, Purpose::Checks(self.pending_checks.len())).await?;
         }
         Ok(())
     }
 
-    /// Starts to lock `keys`, of which the leading ones are expected to have the versions `expected_lsns`. `mode` must
+    /// Starts to lock `keys` provisionally. The leading ones should have the versions `expected_lsns`. `mode` must
     /// exclude writers. Any other lock request before `finish_version_locks` cancels this one.
     pub async fn start_version_locks(
         &mut self,
@@ -58,18 +61,17 @@ impl<S: Storage> Transaction<S> {
         expected_lsns: Vec<Lsn>,
         mode: LockMode,
     ) -> Result<()> {
-        self.validate_speculation().await?;
-        self.check_inserts().await?;
-        self.end_attempt().await?;
         let targets = keys.into_iter().map(|(table, key)| LockTarget { table, key, mode, returns_row: false });
         let targets: Vec<_> = targets.collect();
-        self.start_attempt(targets.clone(), Purpose::Versions { targets, expected_lsns }).await
+        let (request, first_slot) = self.prepare_provisional_request(targets.clone()).await?;
+        self.start_attempt(request, Purpose::Versions { targets, expected_lsns, first_slot }).await
     }
 
     /// Returns whether the last `start_version_locks` has locked the expected versions. If not, it has left no lock.
     pub async fn finish_version_locks(&mut self) -> Result<bool> {
         let attempt = self.take_attempt(|purpose| matches!(purpose, Purpose::Versions { .. }));
-        let Some(StartedAttempt { request_numbers, purpose: Purpose::Versions { targets, expected_lsns } }) = attempt
+        let Some(StartedAttempt { request_numbers, purpose: Purpose::Versions { targets, expected_lsns, first_slot } }) =
+            attempt
         else {
             return Ok(false);
         };
@@ -77,7 +79,7 @@ impl<S: Storage> Transaction<S> {
             |(version, &lsn): (&Option<RowVersion>, &Lsn)| version.as_ref().is_some_and(|found| found.lsn == lsn);
         match self.wait_for_attempt().await? {
             Some(versions) if versions.iter().zip(&expected_lsns).all(is_expected) => {
-                self.cache_locked_versions(targets, versions);
+                self.cache_locked_versions(targets, versions, first_slot);
                 Ok(true)
             }
             _ => self.release_locks(request_numbers).await.map(|()| false),
@@ -99,8 +101,7 @@ impl<S: Storage> Transaction<S> {
         Ok(has_passed)
     }
 
-    async fn start_attempt(&mut self, targets: Vec<LockTarget>, purpose: Purpose) -> Result<()> {
-        let request = self.build_lock_request(targets, WaitPolicy::NoWait);
+    async fn start_attempt(&mut self, request: LockRequest, purpose: Purpose) -> Result<()> {
         let request_numbers = request.request_number..=self.request_number;
         self.execute_request(Access::Pessimistic, |_| Request::StartLocks(request)).await?;
         self.started_attempt = Some(StartedAttempt { request_numbers, purpose });

@@ -8,6 +8,8 @@ use waterline_types::{Direction, Error, KeyRange, Lsn, Replaced, Result, RowVers
 
 use super::Transaction;
 use super::mode::{Access, Mode};
+use super::provisional_locks::LockUse;
+use crate::lock_slots::SlotNumber;
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_REQUEST, Reply, Request, expect_reply};
 use crate::{CommandId, Row, Storage, WaitPolicy};
 
@@ -27,6 +29,17 @@ pub(super) struct HeldLock {
     pub mode: LockMode,
     pub version: Option<RowVersion>,
     request_number: u32,
+    slot: Option<SlotNumber>,
+}
+
+/// The result of locking `keys`, as far as it needs no request.
+pub(super) struct LockPlan<'a> {
+    table: TableId,
+    keys: &'a [Bytes],
+    mode: LockMode,
+    rows: Vec<Option<Row>>,
+    /// For each target of the request, the index of its key and whether the transaction has written that.
+    row_indexes: Vec<(usize, bool)>,
 }
 
 impl<S: Storage> Transaction<S> {
@@ -159,27 +172,13 @@ impl<S: Storage> Transaction<S> {
         wait_policy: WaitPolicy,
         requires_row: bool,
     ) -> Result<Vec<Option<Row>>> {
-        let mut rows = vec![None; keys.len()];
-        let (mut targets, mut row_indexes) = (Vec::new(), Vec::new());
-        for (index, key) in keys.iter().enumerate() {
-            self.convert_increment(table, key);
-            let own_write = self.writes.get(table, key, CommandId::MAX)?;
-            let held_lock = self.get_held_lock(table, key, mode);
-            // An insert holds the strongest lock, and any other write at least `NoKeyUpdate`.
-            let is_locked_by_write = own_write
-                .as_ref()
-                .is_some_and(|write| LockMode::NoKeyUpdate.implies_mode(mode) || write.replaced == Replaced::Nothing);
-            if held_lock.is_none() && !is_locked_by_write && !self.new_tables.contains(&table) {
-                targets.push(LockTarget { table, key: key.clone(), mode, returns_row: true });
-                row_indexes.push((index, own_write.is_some()));
-            }
-            rows[index] = match own_write {
-                Some(write) => write.into_row(),
-                None => held_lock.and_then(|lock| lock.version.clone()).map(Row::from),
-            };
-        }
+        let (plan, targets) = self.plan_locks(table, keys, mode, LockUse::Claim)?;
         if targets.is_empty() {
-            return Ok(rows);
+            return Ok(plan.rows);
+        }
+        // A request for a revoked lock may wait.
+        if self.announcements.is_some() && targets.iter().any(|target| self.is_lock_revoked(target)) {
+            Box::pin(self.flush_announcements()).await?;
         }
         let speculative_versions = match &targets[..] {
             // A probe holds nothing, so it must follow the checks as a read does.
@@ -194,15 +193,59 @@ impl<S: Storage> Transaction<S> {
             Some(versions) => versions,
             None => self.request_locks(targets, wait_policy, requires_row).await?,
         };
-        for ((index, is_own_write), version) in row_indexes.into_iter().zip(versions) {
+        Ok(self.complete_locks(plan, versions, None, requires_row))
+    }
+
+    /// Also returns the targets that need a request.
+    #[inline]
+    pub(super) fn plan_locks<'a>(
+        &mut self,
+        table: TableId,
+        keys: &'a [Bytes],
+        mode: LockMode,
+        lock_use: LockUse,
+    ) -> Result<(LockPlan<'a>, Vec<LockTarget>)> {
+        let mut rows = vec![None; keys.len()];
+        let (mut targets, mut row_indexes) = (Vec::new(), Vec::new());
+        for (index, key) in keys.iter().enumerate() {
+            self.convert_increment(table, key);
+            let own_write = self.writes.get(table, key, CommandId::MAX)?;
+            let held_lock = self.find_cached_lock(table, key, mode, lock_use);
+            // An insert holds the strongest lock, and any other write at least `NoKeyUpdate`.
+            let is_locked_by_write = own_write
+                .as_ref()
+                .is_some_and(|write| LockMode::NoKeyUpdate.implies_mode(mode) || write.replaced == Replaced::Nothing);
+            if held_lock.is_none() && !is_locked_by_write && !self.new_tables.contains(&table) {
+                targets.push(LockTarget { table, key: key.clone(), mode, returns_row: true });
+                row_indexes.push((index, own_write.is_some()));
+            }
+            rows[index] = match own_write {
+                Some(write) => write.into_row(),
+                None => held_lock.and_then(|lock| lock.version.clone()).map(Row::from),
+            };
+        }
+        Ok((LockPlan { table, keys, mode, rows, row_indexes }, targets))
+    }
+
+    /// `versions` are those of the targets of `plan`. Their locks are provisional if `first_slot` is set.
+    #[inline]
+    pub(super) fn complete_locks(
+        &mut self,
+        plan: LockPlan<'_>,
+        versions: Vec<Option<RowVersion>>,
+        first_slot: Option<SlotNumber>,
+        requires_row: bool,
+    ) -> Vec<Option<Row>> {
+        let LockPlan { table, keys, mode, mut rows, row_indexes } = plan;
+        for (((index, is_own_write), version), offset) in row_indexes.into_iter().zip(versions).zip(0..) {
             if version.is_some() || !requires_row {
-                self.cache_lock(table, &keys[index], mode, &version);
+                self.cache_lock(table, &keys[index], mode, &version, first_slot.map(|slot| slot + offset));
             }
             if !is_own_write {
                 rows[index] = version.map(Row::from);
             }
         }
-        Ok(rows)
+        rows
     }
 
     /// Takes commit locks on the written keys, which conflict with the read ranges of other SERIALIZABLE commits.
@@ -268,14 +311,31 @@ impl<S: Storage> Transaction<S> {
     }
 
     pub(super) fn get_locked_version(&self, table: TableId, key: &Bytes) -> Option<&RowVersion> {
-        self.get_held_lock(table, key, LockMode::Share)?.version.as_ref()
+        self.find_cached_lock(table, key, LockMode::Share, LockUse::Peek)?.version.as_ref()
     }
 
+    /// Claims the lock if it is provisional.
     pub(super) fn get_held_lock(&self, table: TableId, key: &Bytes, mode: LockMode) -> Option<&HeldLock> {
+        self.find_cached_lock(table, key, mode, LockUse::Claim)
+    }
+
+    pub(super) fn find_cached_lock(
+        &self,
+        table: TableId,
+        key: &Bytes,
+        mode: LockMode,
+        lock_use: LockUse,
+    ) -> Option<&HeldLock> {
         if self.held_locks.is_empty() {
             return None;
         }
-        self.held_locks.get(&(table, key.clone())).filter(|lock| lock.mode.implies_mode(mode))
+        let lock = self.held_locks.get(&(table, key.clone()));
+        lock.filter(|lock| lock.mode.implies_mode(mode) && self.check_slot(lock.slot, lock_use))
+    }
+
+    fn is_lock_revoked(&self, target: &LockTarget) -> bool {
+        let lock = self.held_locks.get(&(target.table, target.key.clone()));
+        lock.is_some_and(|lock| !self.check_slot(lock.slot, LockUse::Claim))
     }
 
     /// Frees capacity, so that the next `lock_count` locks do not displace each other and have to be requested again.
@@ -304,7 +364,14 @@ impl<S: Storage> Transaction<S> {
         }
     }
 
-    fn cache_lock(&mut self, table: TableId, key: &Bytes, mode: LockMode, version: &Option<RowVersion>) {
+    fn cache_lock(
+        &mut self,
+        table: TableId,
+        key: &Bytes,
+        mode: LockMode,
+        version: &Option<RowVersion>,
+        slot: Option<SlotNumber>,
+    ) {
         if version.is_some() {
             self.record_row_lock(table, key, mode);
         }
@@ -314,7 +381,7 @@ impl<S: Storage> Transaction<S> {
             return;
         }
         self.reserve_cached_locks(1);
-        let lock = HeldLock { mode, version: version.clone(), request_number: self.request_number };
+        let lock = HeldLock { mode, version: version.clone(), request_number: self.request_number, slot };
         self.held_locks.insert((table, key.clone()), lock);
     }
 
@@ -336,6 +403,7 @@ impl<S: Storage> Transaction<S> {
             is_speculative: self.is_speculating(),
             min_lsn: self.newest_known_lsn,
             has_read_position: matches!(self.mode, Mode::Uncached { has_read_position: true }),
+            slot_range: None,
         }
     }
 

@@ -16,6 +16,7 @@ mod lock_queries;
 mod locks;
 mod mode;
 mod prefetch;
+mod provisional_locks;
 mod read_set;
 mod reinserted_keys;
 mod replaced_versions;

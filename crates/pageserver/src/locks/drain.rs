@@ -24,8 +24,13 @@ impl<T> LockTable<T> {
             let rows = self.transactions.values().flat_map(|transaction| &transaction.rows).map(|row| row.shard);
             let ranges = self.range_locks.values().flatten().flat_map(|lock| lock.shards.iter());
             let targets = self.waiters.values().flat_map(|waiter| &waiter.request.targets);
-            let busy_shards: ShardSet =
-                rows.chain(ranges).chain(targets.map(|target| ShardId::for_key(&target.key))).collect();
+            let provisional_locks = self.transactions.values().flat_map(|transaction| &transaction.provisional_locks);
+            let revoked_shards = provisional_locks.flat_map(|locks| locks.revoked_shards.iter());
+            let busy_shards: ShardSet = rows
+                .chain(ranges)
+                .chain(revoked_shards)
+                .chain(targets.map(|target| ShardId::for_key(&target.key)))
+                .collect();
             let is_idle = |shard: &ShardId| self.epochs[shard.to_index()].is_some() && !busy_shards.contains(*shard);
             self.closed_shards = self.draining_shards.iter().filter(is_idle).collect();
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use waterline_protocol::page::{Participant, WaitEdge};
+use waterline_protocol::page::{LockWait, Participant, WaitEdge};
 use waterline_types::{SessionId, TableId, TransactionId};
 
 use super::{LockTable, RequestId};
@@ -39,6 +39,11 @@ impl EdgeCollector {
         let waiters = table.waiters.range((self.start, Bound::Unbounded));
         let mut waiters = waiters.take_while(|(id, _)| is_selected(id.transaction));
         for (&id, waiter) in waiters.by_ref().take(WAITERS_PER_STEP) {
+            self.start = Bound::Excluded(id);
+            // It waits for the holder's client, not for the end of a transaction.
+            if waiter.request.wait == LockWait::Never {
+                continue;
+            }
             let row = waiter.get_row();
             let vertex =
                 Participant::Row { key_hash: row.key_hash, mode: row.mode, accepts_hand_over: row.accepts_hand_over };
@@ -49,7 +54,6 @@ impl EdgeCollector {
             let is_soft = row.table == TableId::ADVISORY_LOCKS;
             let queue_edges = table.iter_prior_waiters(waiter, row.key_hash).map(build_direct_edge);
             self.direct_edges.extend(queue_edges.map(|edge| WaitEdge { is_soft, ..edge }));
-            self.start = Bound::Excluded(id);
         }
         if waiters.next().is_some() {
             return false;

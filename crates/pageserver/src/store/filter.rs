@@ -12,7 +12,7 @@ pub struct KeyHash(pub u64);
 impl KeyHash {
     #[inline]
     pub fn new(table: TableId, key: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(key) ^ u64::from(table.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+        Self(waterline_types::key::hash_table_key_to_u64(table, key))
     }
 
     /// Returns the bit that the key sets in each word of its block.

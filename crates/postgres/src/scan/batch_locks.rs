@@ -1,6 +1,7 @@
 //! Takes in one request the locks that the executor is about to take one by one.
 //!
 //! A batch never waits: its keys are locked in no particular order, which could deadlock where scan order does not.
+//! The locks on a statement's input rows are provisional, so other transactions can take those that it has not reached.
 
 use bytes::Bytes;
 use pgrx::pg_sys::{ItemPointerData, Relation};
@@ -80,7 +81,7 @@ fn try_lock<T>(request: impl AsyncFnOnce(&mut StorageTransaction) -> Result<Opti
 
 /// Returns the newest version of each key, or `None` with no lock taken if another transaction holds one.
 pub fn lock_if_free(table: TableId, keys: &[Bytes], mode: LockMode) -> Option<Vec<Option<Row>>> {
-    lock_all_or_none(|| lock_keys(table, keys, mode))
+    try_lock(async |transaction| transaction.lock_many(table, keys, mode, WaitPolicy::NoWait, false).await.map(Some))
 }
 
 /// Like `lock_if_free` for keys of several tables, with one request for each table.
@@ -102,7 +103,7 @@ pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, conflict_mode: O
     loop {
         let mut has_existing_keys = false;
         let result = try_lock(async |transaction| {
-            let mut rows = transaction.lock_many(table, &keys, mode, WaitPolicy::NoWait, false).await?.into_iter();
+            let mut rows = transaction.lock_provisionally(table, &keys, mode).await?.into_iter();
             has_existing_keys = conflict_mode.is_none() && rows.as_slice().iter().any(Option::is_some);
             keys.retain(|_| rows.next().flatten().is_none());
             Ok((!has_existing_keys).then_some(()))
@@ -166,17 +167,15 @@ impl RowLocking {
     }
 }
 
-fn lock_keys(table: TableId, keys: &[Bytes], mode: LockMode) -> Option<Vec<Option<Row>>> {
-    request_locks(async |transaction| {
-        transaction.lock_many(table, keys, mode, WaitPolicy::NoWait, false).await.map(Some)
-    })
+pub fn lock_provisionally(table: TableId, keys: &[Bytes], mode: LockMode) -> Option<Vec<Option<Row>>> {
+    request_locks(async |transaction| transaction.lock_provisionally(table, keys, mode).await.map(Some))
 }
 
 /// Fails if a row has left its key. The executor would then not keep that key locked, and might wait for the new one.
 unsafe fn lock_newest_versions(table: TableId, identifiers: &[ItemPointerData], mode: LockMode) -> Option<()> {
     let rows: Vec<_> = identifiers.iter().map(|&identifier| handle::get_handle(identifier)).collect();
     let keys: Vec<_> = rows.iter().map(|row| row.key.clone()).collect();
-    let versions = lock_keys(table, &keys, mode)?;
+    let versions = lock_provisionally(table, &keys, mode)?;
     let mut has_deleted_row = false;
     for (row, newest) in rows.iter().zip(versions).filter(|(row, _)| !table::has_own_write_since(table, &row.key, 0)) {
         match table::find_committed_move(row, newest.map(|newest| newest.origin), Lsn::MAX)
@@ -268,7 +267,7 @@ unsafe fn lock_dependent_keys(table: Relation, identifiers: &[ItemPointerData], 
         identifiers.iter().try_for_each(|&identifier| {
             handle::visit_handle(identifier, |_, row| {
                 match row.origin {
-                    Origin::Committed(lsn) if transaction.get_locked_lsn(layout.id, row.key, mode)? == Some(lsn) => {
+                    Origin::Committed(lsn) if transaction.peek_locked_lsn(layout.id, row.key, mode)? == Some(lsn) => {
                         current_identifiers.push(identifier)
                     }
                     _ => other_identifiers.push(identifier),
@@ -278,6 +277,7 @@ unsafe fn lock_dependent_keys(table: Relation, identifiers: &[ItemPointerData], 
         })
     });
     lock_newest_versions(layout.id, &other_identifiers, mode)?;
-    indexes
-        .try_for_each(|index| lock_keys(index.id, &list_entry_keys(table, index, &current_identifiers), mode).map(drop))
+    indexes.try_for_each(|index| {
+        lock_provisionally(index.id, &list_entry_keys(table, index, &current_identifiers), mode).map(drop)
+    })
 }

@@ -13,7 +13,7 @@ use waterline_client::gateway::block_on;
 use waterline_types::TableId;
 
 use super::batch_locks::{
-    LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_all_or_none, lock_conflict_keys, lock_if_free,
+    LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_all_or_none, lock_conflict_keys, lock_provisionally,
 };
 use super::early_errors::{PostponedError, needs_row_order, postpone_error};
 use crate::ffi::{self, Datums};
@@ -309,7 +309,7 @@ unsafe fn lock_upserted_keys(layout: &TableLayout, rows: &[Datums], conflict_mod
         keys.iter().zip(rows).filter_map(|(key, row)| absent_keys.remove(key).then_some(row)).collect();
     iter_unique_indexes(layout).try_for_each(|index| {
         let keys: Vec<_> = new_rows.iter().filter_map(|&row| encode_key(index, row)).collect();
-        lock_if_free(index.id, &keys, LockMode::InsertOrDelete).map(drop)
+        lock_provisionally(index.id, &keys, LockMode::InsertOrDelete).map(drop)
     })?;
     if conflict_mode == Some(LockMode::ForNoKeyUpdate) {
         transaction::with_active(|transaction| transaction.begin_announcements());

@@ -1,8 +1,8 @@
 //! Decides whether a statement may lock rows before it reaches them.
 //!
-//! A batch of locks cannot be released in part. So it is taken only if nothing that the statement does between those rows
-//! can wait for another transaction, which would then find the later rows locked. The same triggers and functions could
-//! change a setting that the later rows depend on.
+//! A batch is taken only if nothing that the statement does between its rows can wait for another transaction. Such a wait
+//! would hold back the announcements of an upsert, and the same triggers and functions could change a setting that the
+//! later rows depend on.
 
 use std::ffi::c_void;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use waterline_client::request::FirstRead;
 use waterline_client::{Channel, Client, LockMode, Origin, Row, Snapshot, Transaction, WaitPolicy};
-use waterline_types::{ColumnMask, Lsn, Result, error};
+use waterline_types::{ColumnMask, ErrorKind, Lsn, Result, error};
 
 use super::gateway::SimulatedGateway;
 use super::sales::{FreeIds, run_sale};
@@ -106,6 +106,9 @@ impl<'a> Backend<'a> {
         let draw_key = || encode_key(world.draw_number(0..ACCOUNT_COUNT));
         let mut keys: BTreeSet<Bytes> = (0..world.draw_number(1..4)).map(|_| draw_key()).collect();
         keys.extend(world.draw_chance(0.5).then(|| encode_key(HOT_ACCOUNT)));
+        if world.draw_chance(0.15) {
+            self.lock_ahead(&Vec::from_iter(keys.iter().cloned())).await?;
+        }
         for key in &keys {
             match world.draw_number(0..20) {
                 0..5 => self.read_account(key).await?,
@@ -123,6 +126,26 @@ impl<'a> Backend<'a> {
             }
         }
         if world.draw_chance(0.1) { Err(error!(Canceled, "rolled back")) } else { Ok(()) }
+    }
+
+    /// Takes overlapping batches of provisional locks, and leaves other transactions time to take them.
+    async fn lock_ahead(&mut self, keys: &[Bytes]) -> Result<()> {
+        self.transaction.validate_speculation().await?;
+        for start in 0..keys.len() {
+            let mode = *self.world.choose_item(&[LockMode::NoKeyUpdate, LockMode::InsertOrDelete]);
+            let mark = self.transaction.create_lock_mark();
+            match self.transaction.lock_provisionally(TABLE, &keys[start..], mode).await {
+                Err(error) if error.kind == ErrorKind::LockNotAvailable => {
+                    return self.transaction.release_locks_since(mark).await;
+                }
+                result => drop(result?),
+            }
+            tokio::time::sleep(Duration::from_millis(self.world.draw_number(0..20))).await;
+            if self.world.draw_chance(0.3) {
+                self.transaction.clear_cached_locks();
+            }
+        }
+        Ok(())
     }
 
     fn record_read(&mut self, key: &Bytes, row: Option<&Row>, kind: ReadKind) {

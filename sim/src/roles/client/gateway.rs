@@ -1,7 +1,7 @@
 //! Stands where the gateway does, between a transaction and its [`Channel`].
 
 use waterline_client::request::{Reply, Request};
-use waterline_client::{Channel, RowCache, Storage};
+use waterline_client::{Channel, LockSlots, RowCache, Storage};
 use waterline_types::Result;
 
 pub struct SimulatedGateway {
@@ -29,6 +29,10 @@ impl Storage for SimulatedGateway {
 
     fn end_reads(&mut self) {
         self.channel.end_reads();
+    }
+
+    fn get_lock_slots(&self) -> Option<&LockSlots> {
+        self.channel.get_lock_slots()
     }
 
     fn get_row_cache(&self) -> Option<&RowCache> {
