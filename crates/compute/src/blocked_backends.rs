@@ -14,6 +14,8 @@ use tokio::sync::oneshot;
 use waterline_client::{Client, Participant};
 
 const ENFORCEMENT_INTERVAL: Duration = Duration::from_millis(50);
+/// Follows an eviction. One round frees at most a quarter of the backends, and a burst of waiters needs many rounds.
+const BURST_ENFORCEMENT_INTERVAL: Duration = Duration::from_millis(5);
 
 pub struct BlockedBackends {
     pub budget: usize,
@@ -88,8 +90,9 @@ impl BlockedBackends {
     }
 
     pub async fn enforce_budget(&self, client: &Client) {
+        let mut interval = ENFORCEMENT_INTERVAL;
         loop {
-            tokio::time::sleep(ENFORCEMENT_INTERVAL).await;
+            tokio::time::sleep(std::mem::replace(&mut interval, ENFORCEMENT_INTERVAL)).await;
             let last_arrival_number = match &*self.state.lock() {
                 state if state.waits.len() < self.budget => continue,
                 state => state.last_arrival_number,
@@ -100,6 +103,9 @@ impl BlockedBackends {
             let get_blocked_pid = |&(id, pid)| waiters.contains(&Participant::Transaction(id)).then_some(pid);
             let blocked_pids = listing.transactions.iter().filter_map(get_blocked_pid).collect();
             self.evict_excess_waits(&blocked_pids, last_arrival_number);
+            if blocked_pids.len() > self.budget {
+                interval = BURST_ENFORCEMENT_INTERVAL;
+            }
         }
     }
 
