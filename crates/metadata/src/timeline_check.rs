@@ -35,14 +35,16 @@ pub async fn check_folded_records(node: &Node, head: &Manifest, log_state: &Cont
     }
 }
 
-/// Returns what identifies the folded commits, and what a restore takes from the manifest. The sessions have the position
-/// and outcome of each client's last transactions.
+/// Returns what identifies the folded commits, and what a restore takes from the manifest. The last commit's position
+/// and timestamp identify its entry, and so all earlier ones. Formats 1 to 3 have no timestamp; for their records, the
+/// sessions have the position and outcome of each client's last transactions.
 fn select_compared_fields(state: &ControlState) -> impl PartialEq {
     let mut sessions = state.sessions.clone();
     // A manifest of an earlier format may lack this field.
     sessions.values_mut().for_each(|session| session.missed_change_lsn = Lsn::ZERO);
     let pins: Vec<_> = state.leases.iter().filter(|(holder, _)| matches!(holder, LeaseHolder::Pin(_))).collect();
-    (state.commit_lsn, &state.write_lsns, sessions, &state.open_intents, &state.sequences, pins, &state.purge_requests)
+    let last_commit = (state.commit_lsn, state.commit_unix_us);
+    (last_commit, &state.write_lsns, sessions, &state.open_intents, &state.sequences, pins, &state.purge_requests)
 }
 
 async fn replay_records(node: &Node, base_lsn: Lsn, last_lsn: Lsn) -> Result<ControlState> {
