@@ -10,9 +10,11 @@ Found by a model that tested the fixes of sequences and past reads.
 
 **Cost.** DDL can leave a gap in every busy sequence with CACHE 1.
 
-**Open, for foreign key checks.** fc9cdfb counted such a check as a row lock, and the tests passed. It was undone, because it caused a worse bug,
+**A failed fix, for foreign key checks.** fc9cdfb counted such a check as a row lock, and the tests passed. It was undone, because it caused a worse bug,
 `ended_speculation_overflows_row_queue`. The new range ends the speculation of any function that inserts an order and then its lines. With one hot product and
 200 clients, 86% of such calls failed with 40001, and about 470 committed each second instead of 27,000. Expiring all nodes' ranges from the side of the FOR UPDATE holder
 was not built: each refund would wait for every compute node, and for a timeout while one is down.
 
-**Test.** `tests/regressions/test_implicit_lock_keeps_sequence_range.py`, which fails on ddf9c8c.
+**Final fix.** CACHE 1 has no ranges for nodes any more, and the renewals after locks are deleted. [ordered-sequences.md](ordered-sequences.md) has the design and its cost.
+
+**Test.** `tests/regressions/test_implicit_lock_keeps_sequence_range.py`, which fails on ddf9c8c. Its foreign key cases fail on cd63ffc.

@@ -1,5 +1,7 @@
 # Sequence ranges
 
+These now serve only CACHE 2 or more. For CACHE 1 see [ordered-sequences.md](ordered-sequences.md).
+
 ## Problem
 
 A sequence value may be used only once it is durable, which costs a round trip to the log. The default `CACHE 1` would put

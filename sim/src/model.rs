@@ -121,6 +121,8 @@ pub struct Model {
     pub watermark: Lsn,
     /// At or just above the key of the last sale that began.
     pub newest_sale_id: u64,
+    /// The values of the sequence with CACHE 1 that clients have used.
+    pub sequence_values: BTreeSet<i64>,
     /// How often each notable event occurred.
     pub event_counts: BTreeMap<&'static str, u64>,
 }
@@ -128,6 +130,10 @@ pub struct Model {
 impl Model {
     pub fn get_lsn(&self) -> Lsn {
         Lsn(self.log.len() as u64)
+    }
+
+    pub fn get_control_state(&self) -> &ControlState {
+        &self.replica.control
     }
 
     pub fn count_event(&mut self, name: &'static str) {

@@ -28,6 +28,7 @@ pub enum PlantedFault {
     DropPositionDelete,
     ReadFromDeposedOwner,
     ReadFromDeposedLeader,
+    TakeValuesFromDeposedLeader,
     IgnorePredecessor,
     IgnoreRevocation,
     SkipIncrementRebase,

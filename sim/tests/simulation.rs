@@ -23,6 +23,7 @@ fn quick_seeds_keep_every_promise() {
         "validations before the commit",
         "duplicate keys",
         "increments",
+        "sequence grants",
         "positions without a read index",
     ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
@@ -107,6 +108,11 @@ fn reading_from_a_deposed_lock_owner_is_caught() {
 #[test]
 fn reading_from_a_deposed_log_leader_is_caught() {
     assert_fault_is_caught(PlantedFault::ReadFromDeposedLeader, "stale read position");
+}
+
+#[test]
+fn taking_sequence_values_from_a_deposed_log_leader_is_caught() {
+    assert_fault_is_caught(PlantedFault::TakeValuesFromDeposedLeader, "descending sequence");
 }
 
 #[test]

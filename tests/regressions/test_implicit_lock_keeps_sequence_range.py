@@ -53,12 +53,10 @@ def urls(request, start_shared_cluster) -> Iterator[list[str]]:
 
 
 @pytest.mark.parametrize("case", STEPS)
-def test_values_ascend_under_implicit_lock(request, urls: list[str], case: str) -> None:
-    if case.startswith("foreign_key") and urls[0] != urls[1]:
-        request.applymarker(pytest.mark.xfail(reason="known issue", strict=False))
+def test_values_ascend_under_implicit_lock(urls: list[str], case: str) -> None:
     with psycopg.connect(urls[0], autocommit=True) as first, psycopg.connect(urls[1], autocommit=True) as second:
         first.execute(SCHEMA)
-        # The first node is left with unused values.
+        # This statement takes a range of values, and does not use it up.
         first.execute("SELECT nextval('versions') FROM generate_series(1, 50)")
         for node_index, statement in STEPS[case]:
             [first, second][node_index].execute(statement)

@@ -9,6 +9,7 @@ use waterline_columnar::{DataFile, DeleteFile};
 use waterline_protocol::batch::decode_batch;
 use waterline_protocol::change_batch::{Change, ChangeBatch};
 use waterline_protocol::changed_keys::FollowChanges;
+use waterline_protocol::sequence::{GetSequenceStates, TakeSequenceValues};
 use waterline_protocol::singleton::CheckActive;
 use waterline_protocol::transport::{Call, Service};
 use waterline_protocol::{log, page};
@@ -52,6 +53,8 @@ proptest! {
             NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership, AcceptDataLossRisk, RelayWaitGraph
         ]);
         check_call::<log::LogRequest, FollowChanges>(&bytes);
+        check_call::<log::LogRequest, TakeSequenceValues>(&bytes);
+        check_call::<log::LogRequest, GetSequenceStates>(&bytes);
         check_calls!(&bytes, page::PageRequest, [
             Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables,
             GetWaitGraph, ReportWaits, TraceVersions, GetLayerSummary, CopyVersions, PollLockConflicts

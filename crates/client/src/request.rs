@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waterline_protocol::log::{ReadPosition, Receipt};
 use waterline_protocol::page::{LockTarget, ReportWaits, ShardEpochs, TraceVersions, WaitEdge};
+use waterline_protocol::sequence::{SequenceGrant, SequenceRequest, SequenceReturn, SequenceStates};
 use waterline_types::footprint::CachedReads;
 use waterline_types::increment::ColumnChanges;
 use waterline_types::record::CatalogChange;
@@ -98,6 +99,8 @@ pub enum Request {
     Rollback,
     /// Appends a record that is not part of the transaction.
     Submit(Box<Record>),
+    TakeSequenceValues(Vec<SequenceReturn>, Option<SequenceRequest>),
+    GetSequenceStates,
     GetControlState,
     GetTableSizes,
     SampleKeys {
@@ -137,6 +140,8 @@ pub enum Reply {
     /// A position at which a speculation's reads hold, and which covers the grants of its locks.
     Validated(Lsn),
     Receipt(Receipt),
+    SequenceGrant(Option<Box<SequenceGrant>>),
+    SequenceStates(SequenceStates),
     ControlState(Box<ControlState>),
     KeySample(KeySample),
     TableSizes(TableSizes),

@@ -292,9 +292,6 @@ impl ControlState {
             CatalogChange::RequireUnwritten(table, lsn) if self.write_lsns.get(table) > Some(lsn) => {
                 Some(error!(SerializationFailure, "table {table} was written while it was locked"))
             }
-            CatalogChange::RequireSequenceState(sequence, state) if self.sequences.get(sequence) != Some(state) => {
-                Some(error!(SerializationFailure, "sequence {sequence} was used while it was altered"))
-            }
             _ => None,
         }
     }
@@ -540,7 +537,7 @@ fn estimate_column_bytes(column: &Column) -> usize {
 }
 
 /// Returns the next range of at most `count` values, or `None` if the sequence is exhausted.
-fn get_sequence_range(
+pub fn get_sequence_range(
     state: Option<&SequenceState>,
     definition: &SequenceDefinition,
     count: u32,

@@ -200,7 +200,7 @@ pub enum CatalogChange {
     SetSequence(SequenceId, SequenceState),
     /// Changes nothing. The commit is rejected if the table was written above this position.
     RequireUnwritten(TableId, Lsn),
-    /// Changes nothing. The commit is rejected unless the sequence has this state.
+    /// Changes nothing. The leader rejects the commit if a value of the sequence was taken after this state.
     RequireSequenceState(SequenceId, SequenceState),
     /// Rejects the open transactions of every client but these, which hold the commit's locks and have its changes.
     /// See [`Footprint::catalog_lsn`].
@@ -235,6 +235,16 @@ pub struct SequenceDefinition {
     pub min_value: i64,
     pub max_value: i64,
     pub is_cyclic: bool,
+}
+
+impl SequenceDefinition {
+    /// Returns how many values may be allocated ahead of their use, and so be skipped after a failure.
+    pub fn get_max_preallocated_count(&self) -> u32 {
+        const MAX_COUNT: i128 = 1 << 16;
+        const VALUE_COUNT_DIVISOR: i128 = 4096;
+        let span = i128::from(self.max_value) - i128::from(self.min_value);
+        (span / i128::from(self.increment).abs() / VALUE_COUNT_DIVISOR).min(MAX_COUNT) as u32
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waterline_protocol::log::ReadPosition;
+use waterline_protocol::sequence::SequenceReturn;
 use waterline_types::Lsn;
 
 use crate::request::{CommitRequest, LockRequest};
@@ -146,8 +147,16 @@ pub struct SettingValue {
     pub unchecked_role: Option<u32>,
 }
 
-/// For each value that an attempt took: its sequence, the value, and the generation of the node's ranges.
-pub type SequenceValueList = SmallVec<[(u32, i64, u64); 2]>;
+/// What an attempt took from a sequence.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TakenSequenceValues {
+    /// A value from the node's range, which the next attempt uses again.
+    Cached { sequence: u32, value: i64 },
+    /// Consecutive values from the log leader. The next attempt returns them, because it may follow later ones.
+    Ordered(SequenceReturn),
+}
+
+pub type SequenceValueList = SmallVec<[TakenSequenceValues; 1]>;
 
 /// What `currval` and `lastval` return.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ mod read_set;
 mod reinserted_keys;
 mod replaced_versions;
 mod scan;
+mod sequences;
 mod speculation;
 mod version_locks;
 

@@ -160,22 +160,41 @@ impl<S: Storage> Transaction<S> {
         }
         // Others share the lock of an increment, so a wait under it could deadlock where PostgreSQL would not.
         if !validation.increments.is_empty() {
-            match Box::pin(self.lock_with_deferred_locks(target, WaitPolicy::NoWait, requires_row)).await {
+            match Box::pin(self.lock_with_deferred_locks(Some(target), WaitPolicy::NoWait, requires_row)).await {
                 Err(error) if error.kind == ErrorKind::LockNotAvailable => self.convert_increments(|_| true),
                 result => return result.map(Some),
             }
         }
-        Box::pin(self.lock_with_deferred_locks(target, wait_policy, requires_row)).await.map(Some)
+        Box::pin(self.lock_with_deferred_locks(Some(target), wait_policy, requires_row)).await.map(Some)
+    }
+
+    /// Returns whether the caller has locked a row, or is computing its increment, without a grant from its owner.
+    pub fn has_deferred_locks(&self) -> bool {
+        matches!(&self.mode, Mode::Cached(validation) if !validation.locks.is_empty() || self.is_incrementing(validation))
+    }
+
+    fn is_incrementing(&self, validation: &Validation) -> bool {
+        self.version_read.is_some() || !validation.increments.is_empty()
+    }
+
+    /// Acquires the deferred locks and checks the inserts, so that whatever the caller does next follows the previous
+    /// holders of those locks. Only an increment, whose lock is shared, makes this end a speculation.
+    pub async fn acquire_pending_locks(&mut self) -> Result<()> {
+        match &self.mode {
+            Mode::Cached(validation) if self.is_incrementing(validation) => self.validate_speculation().await,
+            Mode::Cached(_) => self.lock_with_deferred_locks(None, WaitPolicy::NoWait, false).await.map(drop),
+            _ => self.check_inserts().await,
+        }
     }
 
     async fn lock_with_deferred_locks(
         &mut self,
-        target: &LockTarget,
+        target: Option<&LockTarget>,
         wait_policy: WaitPolicy,
         requires_row: bool,
     ) -> Result<Vec<Option<RowVersion>>> {
         self.cache_miss_count += 1;
-        let request = self.build_target_request(vec![target.clone()], wait_policy, requires_row);
+        let request = self.build_target_request(Vec::from_iter(target.cloned()), wait_policy, requires_row);
         let mut remaining = Validation::default();
         let build_request = |transaction: &mut Self| {
             let validation = transaction.take_validation();
@@ -191,9 +210,9 @@ impl<S: Storage> Transaction<S> {
         }
         if let Ok(Reply::SpeculativeWaitExpired(elapsed)) = result {
             let wait_policy = wait_policy.reduce_timeout(elapsed);
-            return self.resume_expired_wait(vec![target.clone()], wait_policy, requires_row).await;
+            return self.resume_expired_wait(Vec::from_iter(target.cloned()), wait_policy, requires_row).await;
         }
-        let versions = self.accept_lock_reply(result?, Some(target.table)).await?;
+        let versions = self.accept_lock_reply(result?, target.map(|target| target.table)).await?;
         if requires_row && versions[0].is_none() {
             // This absence is neither locked nor validated, so it holds only if the earlier locks are exclusive.
             self.convert_increments(|_| true);

@@ -137,7 +137,7 @@ unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step:
     let scopes = (
         StatementScope::enter(kind),
         ReadLsnScope::follow_setting(),
-        query.as_ref().map(|query| sequence::LockingReadScope::enter(&*query.plannedstmt)),
+        sequence::StatementScope::enter(query.as_ref().map(|query| &*query.plannedstmt)),
     );
     let result = catch_unwind(AssertUnwindSafe(step));
     drop(scopes);
@@ -289,7 +289,6 @@ unsafe extern "C-unwind" fn run_utility(
     pool::prepare_utility(&*statement, text);
     transaction::check_inserts();
     match (*(*statement).utilityStmt).type_ {
-        pg_sys::NodeTag::T_LockStmt => sequence::record_explicit_locks(0, 1),
         pg_sys::NodeTag::T_ConstraintsSetStmt => table::record_constraint_setting(),
         pg_sys::NodeTag::T_CopyStmt if (*(*statement).utilityStmt.cast::<pg_sys::CopyStmt>()).is_from => {
             snapshot::prepare_copy()

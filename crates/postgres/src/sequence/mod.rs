@@ -1,12 +1,15 @@
 //! Sequences that all compute nodes share.
 //!
-//! The log holds the state of each sequence, under its relfilenumber, and grants durable ranges of values to nodes.
+//! The log holds the state of each sequence, under its relfilenumber, and its leader grants the values: to each
+//! statement with CACHE 1 ([`ordered`]), and otherwise in durable ranges to each node ([`ranges`]).
+//!
 //! PostgreSQL has no hook for sequences, so this module replaces the built-in functions. A temporary sequence, and one
 //! whose storage the current transaction created, is visible to one session only and stays with PostgreSQL's own code.
 
 mod added_identity;
 mod identity;
 mod lock_order;
+mod ordered;
 mod page;
 mod ranges;
 mod unchecked;
@@ -24,7 +27,8 @@ use waterline_types::{ErrorKind, Record, SequenceId};
 
 pub use self::added_identity::track_added_identities;
 pub use self::identity::{replace_identity_values, run_copy};
-pub use self::lock_order::{LockingReadScope, record_explicit_locks, record_locked_version, record_locking_read};
+pub use self::lock_order::record_key_share_lock;
+pub use self::ordered::{StatementScope, queue_returns};
 pub use self::page::{create_page, forget_cluster_state, read_page, refresh_page};
 pub use self::ranges::RangeCache;
 pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
@@ -39,8 +43,6 @@ use crate::ffi::{call_guarded, get_relation_name, iter_pointers};
 use crate::local::BackendLocal;
 
 const REFILL_LOCK_PURPOSE: u32 = 1;
-/// Growth does not take a range beyond this fraction of a sequence's values.
-const MAX_RANGE_DIVISOR: i128 = 4096;
 
 unsafe extern "C-unwind" {
     fn nextval_internal(sequence: Oid, checks_permissions: bool) -> i64;
@@ -159,20 +161,17 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         if pg_sys::XactReadOnly {
             pg_sys::PreventCommandIfReadOnly(c"nextval()".as_ptr());
         }
-        // A call that restarts the cycle cannot be undone.
-        if crate::transaction::get_pending_check_count().is_some() && get_definition(sequence.0).0.is_cyclic {
-            crate::transaction::check_inserts();
-        }
         forget_cluster_state();
-        let id = get_sequence_id(sequence.0);
-        let value = if lock_order::needs_new_range(sequence.0) {
-            lock_order::take_deferred_locks();
-            crate::speculation::discard_values_of_sequence(id.0.into());
-            refill_range(sequence.0, Some(pg_sys::GetCurrentTimestamp()))
+        let (id, (definition, cache_size)) = (get_sequence_id(sequence.0), get_definition(sequence.0));
+        let value = if cache_size == 1 {
+            ordered::take_value(sequence.0, definition)
         } else {
+            // A call that restarts the cycle cannot be undone.
+            if definition.is_cyclic {
+                crate::transaction::check_inserts();
+            }
             crate::speculation::take_sequence_value(id.0.into(), || {
-                let ranges = &get_state().sequence_ranges;
-                ranges.take_value(id, ranges.get_generation()).unwrap_or_else(|| refill_range(sequence.0, None))
+                get_state().sequence_ranges.take_value(id).unwrap_or_else(|| refill_range(sequence.0))
             })
         };
         unchecked::save_values(id, value);
@@ -187,33 +186,22 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
     value.into()
 }
 
-/// One backend at a time asks the log, so that the node's values ascend. Returns the next value, which exceeds all that
-/// any node had returned by `min_request_time`.
+/// One backend at a time asks the log, so that the node's values ascend. Returns the next value.
 #[cold]
-unsafe fn refill_range(relation: pg_sys::Relation, mut min_request_time: Option<pg_sys::TimestampTz>) -> i64 {
+unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
     let (sequence, ranges) = (get_sequence_id(relation), &get_state().sequence_ranges);
     let (definition, cache_size) = get_definition(relation);
-    let span = i128::from(definition.max_value) - i128::from(definition.min_value);
-    let max_count = (span / i128::from(definition.increment).abs() / MAX_RANGE_DIVISOR).try_into().unwrap_or(u32::MAX);
     // The log does not keep the state from before an allocation, so the call that causes one cannot be undone.
     crate::transaction::check_inserts();
-    let min_generation = ranges.get_generation();
     let lock = HeldLock::for_local_purpose(REFILL_LOCK_PURPOSE, sequence.0);
     lock.acquire();
     loop {
-        let used_count = ranges.count_used_if_older(sequence, min_request_time.take(), min_generation);
-        if used_count.is_none()
-            && let Some(value) = ranges.take_value(sequence, min_generation)
-        {
+        if let Some(value) = ranges.take_value(sequence) {
             lock.release();
             return value;
         }
         let now = pg_sys::GetCurrentTimestamp();
-        // Cached values have no order, so their range never expires.
-        let generation = if cache_size > 1 { u64::MAX } else { ranges.get_generation() };
-        // Doubling a range that is replaced before its end would use up the sequence.
-        let count =
-            used_count.map_or_else(|| ranges.choose_count(sequence, cache_size, max_count, now), |count| count.max(1));
+        let count = ranges.choose_count(sequence, cache_size, definition.get_max_preallocated_count(), now);
         let record = Record::AllocateSequence { sequence, definition, count };
         match store::try_run_separately(|storage| block_on(storage.submit_record(record))) {
             Ok(receipt) => {
@@ -221,7 +209,7 @@ unsafe fn refill_range(relation: pg_sys::Relation, mut min_request_time: Option<
                 let position = store::run_separately(|storage| block_on(storage.fetch_read_position()));
                 crate::ddl::wait_for_schema(position.schema_lsn);
                 let range = receipt.sequence_range.expect("the receipt of an allocation has a range");
-                ranges.store_range(sequence, range, definition.increment, receipt.lsn, now, generation);
+                ranges.store_range(sequence, range, definition.increment, receipt.lsn, now);
             }
             Err(error) if error.kind == ErrorKind::SequenceExhausted => raise_exhausted(relation, &definition),
             Err(error) => raise_error(error),
@@ -274,6 +262,7 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
     if is_shared(relation.0) {
         let sequence = get_sequence_id(relation.0);
         crate::speculation::discard_sequence_values();
+        ordered::end_ranges();
         peers::refresh_sessions();
         let lsn = store::run_separately(|storage| {
             storage.add_catalog_change(CatalogChange::SetSequence(sequence, state));

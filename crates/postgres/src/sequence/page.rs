@@ -4,22 +4,23 @@
 //! copy of the log's state, refreshed before PostgreSQL reads it.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 
 use pgrx::pg_sys::{self, Datum};
+use waterline_client::gateway::block_on;
+use waterline_client::sequence::{SequenceStates, SequenceStatesVersion};
 use waterline_types::record::SequenceState;
-use waterline_types::{Lsn, SequenceId};
 
 use super::{get_sequence_id, is_shared};
 use crate::ddl::catalog::iter_page_tuples;
+use crate::ddl::locks::get_cluster_lock_count;
 use crate::ddl::shared::get_state;
 use crate::ddl::store;
 use crate::local::BackendLocal;
 
 /// `SEQ_MAGIC` in `sequence.c`.
 const PAGE_MAGIC: u32 = 0x1717;
-/// The position of the copied state is kept at this offset, in the page's free space.
-const COPY_LSN_OFFSET: usize = pg_sys::BLCKSZ as usize / 2;
+/// The version of the copied state is kept at this offset, in the page's free space.
+const COPY_VERSION_OFFSET: usize = pg_sys::BLCKSZ as usize / 2;
 
 /// `FormData_pg_sequence_data`.
 #[repr(C)]
@@ -30,10 +31,9 @@ struct SequenceData {
 }
 
 struct ClusterState {
-    /// The start of the client's message, and `get_lock_counts`.
-    context: (pg_sys::TimestampTz, (u64, u64)),
-    lsn: Lsn,
-    sequences: BTreeMap<SequenceId, SequenceState>,
+    /// The start of the client's message, and the counts of row locks and of cluster locks.
+    context: (pg_sys::TimestampTz, u64, u64),
+    sequences: SequenceStates,
 }
 
 /// Lets a query of `pg_sequences` read all sequences with one request. It serves each sequence once, and no later
@@ -66,12 +66,15 @@ pub unsafe fn create_page(sequence: pg_sys::Relation) {
 }
 
 /// Changes need no local WAL, because the node never recovers its data directory.
-unsafe fn with_page<T>(sequence: pg_sys::Relation, operation: impl FnOnce(&mut SequenceData, &mut Lsn) -> T) -> T {
+unsafe fn with_page<T>(
+    sequence: pg_sys::Relation,
+    operation: impl FnOnce(&mut SequenceData, &mut SequenceStatesVersion) -> T,
+) -> T {
     let buffer = pg_sys::ReadBuffer(sequence, 0);
     pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_EXCLUSIVE as i32);
     let (_, header, _) = iter_page_tuples(buffer).next().expect("a sequence page has one tuple");
-    let copy_lsn = pg_sys::BufferGetPage(buffer).byte_add(COPY_LSN_OFFSET).cast();
-    let result = operation(&mut *header.byte_add((*header).t_hoff.into()).cast(), &mut *copy_lsn);
+    let copy_version = pg_sys::BufferGetPage(buffer).byte_add(COPY_VERSION_OFFSET).cast();
+    let result = operation(&mut *header.byte_add((*header).t_hoff.into()).cast(), &mut *copy_version);
     pg_sys::MarkBufferDirty(buffer);
     pg_sys::UnlockReleaseBuffer(buffer);
     result
@@ -87,23 +90,27 @@ pub unsafe fn refresh_page(sequence: pg_sys::Relation) -> Option<SequenceState> 
         return None;
     }
     let id = get_sequence_id(sequence);
-    let context = (pg_sys::GetCurrentStatementStartTimestamp(), super::lock_order::get_lock_counts());
-    let is_current = |state: &ClusterState| state.context == context && state.sequences.contains_key(&id);
+    let context = (
+        pg_sys::GetCurrentStatementStartTimestamp(),
+        super::lock_order::get_row_lock_count(),
+        get_cluster_lock_count(),
+    );
+    let is_current = |state: &ClusterState| state.context == context && state.sequences.states.contains_key(&id);
     let mut cluster_state = CLUSTER_STATE.take().filter(is_current).unwrap_or_else(|| {
-        let control = store::run_separately(store::fetch_current_control_state);
-        ClusterState { context, lsn: control.lsn, sequences: control.sequences }
+        super::ordered::return_unused_values();
+        ClusterState { context, sequences: store::run_separately(|storage| block_on(storage.fetch_sequence_states())) }
     });
-    let Some(state) = cluster_state.sequences.remove(&id) else { super::raise_dropped(sequence) };
-    let lsn = cluster_state.lsn;
+    let Some(state) = cluster_state.sequences.states.remove(&id) else { super::raise_dropped(sequence) };
+    let version = cluster_state.sequences.version;
     CLUSTER_STATE.replace(Some(cluster_state));
     let (definition, _) = super::get_definition(sequence);
-    with_page(sequence, |data, copy_lsn| {
+    with_page(sequence, |data, copy_version| {
         // Another backend may be about to copy the page into a rewritten sequence, so the page never goes back.
-        if *copy_lsn <= lsn {
+        if *copy_version <= version {
             let SequenceState { last_value, is_called } =
                 get_state().sequence_ranges.subtract_unused(id, state, &definition);
             *data = SequenceData { last_value, log_count: 0, is_called };
-            *copy_lsn = lsn;
+            *copy_version = version;
         }
     });
     Some(state)

@@ -1,17 +1,16 @@
-//! The ranges of sequence values that the log has granted to this node, in shared memory.
+//! The ranges that the log has granted to this node for sequences with CACHE 2 or more, in shared memory.
 //!
-//! A range starts at the sequence's CACHE size and doubles while ranges are used up quickly. So a sequence that is
-//! used slowly gives ordered, dense values across nodes, and a busy one rarely waits for the log.
+//! A range starts at the sequence's CACHE size and doubles while ranges are used up quickly, so a busy sequence rarely
+//! waits for the log.
 
 use std::cell::UnsafeCell;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use waterline_types::record::{SequenceDefinition, SequenceRange, SequenceState};
 use waterline_types::{Lsn, SequenceId};
 
 /// Sequences that share a slot evict each other's ranges, which leaves gaps.
 const SLOT_COUNT: usize = 16381;
-const MAX_GROWN_COUNT: u32 = 1 << 16;
 /// A range that lasted less than this is followed by a larger one.
 const TARGET_DURATION_MICROSECONDS: i64 = 250_000;
 /// From this size on a range should last longer, because each new one stalls its users and needs a key reservation.
@@ -28,8 +27,6 @@ struct Entry {
     remaining_count: u32,
     granted_count: u32,
     granted_at_microseconds: i64,
-    /// That of the cache when the range was requested.
-    generation: u64,
     grant_lsn: Lsn,
     /// The last reset of any sequence of the slot.
     reset_lsn: Lsn,
@@ -44,21 +41,9 @@ struct Slot {
 /// All zeros is the empty cache.
 pub struct RangeCache {
     slots: [Slot; SLOT_COUNT],
-    generation: AtomicU64,
 }
 
 impl RangeCache {
-    /// Makes this node's later values exceed all that any node has returned so far.
-    pub fn expire_ranges(&self) {
-        self.generation.fetch_add(1, Ordering::SeqCst);
-    }
-
-    /// Counts the calls of `expire_ranges`.
-    #[inline]
-    pub fn get_generation(&self) -> u64 {
-        self.generation.load(Ordering::SeqCst)
-    }
-
     fn with_slot<T>(&self, sequence: SequenceId, operation: impl FnOnce(&mut Entry) -> T) -> T {
         let slot = &self.slots[sequence.0 as usize % SLOT_COUNT];
         while slot.is_locked.swap(true, Ordering::Acquire) {
@@ -75,9 +60,9 @@ impl RangeCache {
     }
 
     #[inline]
-    pub fn take_value(&self, sequence: SequenceId, min_generation: u64) -> Option<i64> {
+    pub fn take_value(&self, sequence: SequenceId) -> Option<i64> {
         self.with_slot(sequence, |entry| {
-            (entry.sequence == sequence && entry.remaining_count > 0 && entry.generation >= min_generation).then(|| {
+            (entry.sequence == sequence && entry.remaining_count > 0).then(|| {
                 entry.remaining_count -= 1;
                 let following_value = entry.next_value.wrapping_add(entry.increment);
                 std::mem::replace(&mut entry.next_value, following_value)
@@ -105,20 +90,6 @@ impl RangeCache {
         });
     }
 
-    /// Returns how many values of the range are used, if it was requested by `time_microseconds` or has unused values from before
-    /// `generation`.
-    pub fn count_used_if_older(
-        &self,
-        sequence: SequenceId,
-        time_microseconds: Option<i64>,
-        generation: u64,
-    ) -> Option<u32> {
-        let entry = self.get_entry(sequence).unwrap_or_default();
-        let is_older = Some(entry.granted_at_microseconds) <= time_microseconds
-            || entry.generation < generation && entry.remaining_count > 0;
-        is_older.then(|| entry.granted_count - entry.remaining_count)
-    }
-
     /// Returns the size of the next range, which growth does not take beyond `max_count`.
     pub fn choose_count(&self, sequence: SequenceId, min_count: u32, max_count: u32, now_microseconds: i64) -> u32 {
         let count = self.get_entry(sequence).map_or(0, |entry| {
@@ -132,11 +103,10 @@ impl RangeCache {
                 periods => (i64::from(entry.granted_count) / periods.max(1)) as u32,
             }
         });
-        count.min(max_count).min(MAX_GROWN_COUNT).max(min_count)
+        count.min(max_count).max(min_count)
     }
 
-    /// Stores the range that the record at `lsn` granted, unless the sequence may have been reset since. The unused values
-    /// are kept only if `range` directly follows them.
+    /// Stores the range that the record at `lsn` granted, unless the sequence may have been reset since.
     pub fn store_range(
         &self,
         sequence: SequenceId,
@@ -144,17 +114,9 @@ impl RangeCache {
         increment: i64,
         lsn: Lsn,
         now_microseconds: i64,
-        generation: u64,
     ) {
         self.with_slot(sequence, |entry| {
             if entry.reset_lsn < lsn {
-                let end = entry.next_value.wrapping_add(entry.increment.wrapping_mul(entry.remaining_count.into()));
-                let range = match entry.remaining_count.checked_add(range.count) {
-                    Some(count) if (entry.sequence, entry.increment, end) == (sequence, increment, range.first) => {
-                        SequenceRange { first: entry.next_value, count }
-                    }
-                    _ => range,
-                };
                 *entry = Entry {
                     sequence,
                     next_value: range.first,
@@ -163,7 +125,6 @@ impl RangeCache {
                     remaining_count: range.count,
                     granted_count: range.count,
                     granted_at_microseconds: now_microseconds,
-                    generation,
                     grant_lsn: lsn,
                     reset_lsn: entry.reset_lsn,
                 };

@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 
 use waterline_client::MAX_PENDING_CHECK_COUNT;
 use waterline_client::gateway::dispatch::SessionSequences;
+use waterline_client::sequence::SequenceReturn;
 use waterline_types::{Lsn, SequenceId};
 
+use super::ordered;
 use crate::ddl::shared::get_state;
 use crate::local::BackendLocal;
 use crate::{speculation, transaction};
@@ -18,9 +20,17 @@ const MAX_ENTRY_COUNT: usize = 65_536;
 struct UncheckedCall {
     check_count: u64,
     old_values: SessionSequences,
-    sequence: SequenceId,
-    value: i64,
-    grant_lsn: Lsn,
+    source: ValueSource,
+}
+
+enum ValueSource {
+    NodeRange {
+        sequence: SequenceId,
+        value: i64,
+        grant_lsn: Lsn,
+    },
+    /// Each request to the leader runs the checks, so the later calls for the sequence have used the same grant.
+    StatementRange(SequenceReturn),
 }
 
 static CALLS: BackendLocal<RefCell<VecDeque<UncheckedCall>>> = BackendLocal::new(RefCell::new(VecDeque::new()));
@@ -33,10 +43,15 @@ pub fn clear_old_values() {
 #[inline]
 pub(super) fn save_values(sequence: SequenceId, value: i64) {
     let Some(check_count) = transaction::get_pending_check_count() else { return };
-    let grant_lsn = get_state().sequence_ranges.get_grant_lsn(sequence);
+    let source = match ordered::build_last_value_return(sequence) {
+        Some(unused) => ValueSource::StatementRange(unused),
+        None => {
+            ValueSource::NodeRange { sequence, value, grant_lsn: get_state().sequence_ranges.get_grant_lsn(sequence) }
+        }
+    };
     let mut calls = CALLS.borrow_mut();
     while calls.pop_front_if(|call| call.check_count + MAX_PENDING_CHECK_COUNT as u64 <= check_count).is_some() {}
-    calls.push_back(UncheckedCall { check_count, old_values: super::get_session_values(), sequence, value, grant_lsn });
+    calls.push_back(UncheckedCall { check_count, old_values: super::get_session_values(), source });
     let is_full = calls.len() >= MAX_ENTRY_COUNT;
     drop(calls);
     if is_full {
@@ -50,8 +65,15 @@ pub fn restore_values_before_duplicate() {
     let passed_count = transaction::with_active(|transaction| transaction.get_passed_check_count());
     let is_after_duplicate = |call: &UncheckedCall| passed_count.is_some_and(|count| call.check_count > count);
     speculation::return_unused_values();
+    ordered::end_ranges();
     for call in CALLS.take().into_iter().rev().take_while(is_after_duplicate) {
-        speculation::return_sequence_value(call.sequence, call.value, call.grant_lsn);
+        match call.source {
+            ValueSource::NodeRange { sequence, value, grant_lsn } => {
+                speculation::return_sequence_value(sequence, value, grant_lsn)
+            }
+            ValueSource::StatementRange(unused) => ordered::queue_returns([unused]),
+        }
         super::set_session_values(call.old_values);
     }
+    ordered::return_unused_values();
 }

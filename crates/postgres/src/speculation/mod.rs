@@ -20,7 +20,7 @@ use waterline_client::gateway::dispatch::{Attempt, Outcome, SequenceValueList};
 use waterline_client::request::CommitRequest;
 
 pub use self::sequences::{
-    discard_sequence_values, discard_values_of_sequence, return_sequence_value, return_unused_values,
+    discard_sequence_values, has_sequence_grant, record_sequence_grant, return_sequence_value, return_unused_values,
     take_sequence_value,
 };
 pub use self::side_effects::{check_result_relations, is_stateless_function, prepare_call};

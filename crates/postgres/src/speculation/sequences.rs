@@ -1,9 +1,13 @@
 //! Gives a batch that runs again the sequence values of its earlier attempts, so that a retry leaves no gap.
+//!
+//! The values of a sequence with CACHE 1 go back to the log leader instead. It grants them again unless it has granted
+//! later ones, which the new attempt may observe.
 
 use std::cell::RefCell;
 
 use pgrx::pg_sys::Oid;
-use waterline_client::gateway::dispatch::SequenceValueList;
+use waterline_client::gateway::dispatch::{SequenceValueList, TakenSequenceValues};
+use waterline_client::sequence::{SequenceGrant, SequenceReturn};
 use waterline_types::{Lsn, SequenceId};
 
 use super::{Mode, get_mode};
@@ -16,20 +20,19 @@ const MAX_RECORDED_VALUES: usize = 256;
 struct RecordedValue {
     sequence: Oid,
     value: i64,
-    generation: u64,
     /// `None` once this attempt has used the value. Until then, the position of the node's range before the attempt.
     grant_lsn: Option<Lsn>,
 }
 
 static VALUES: BackendLocal<RefCell<Vec<RecordedValue>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// For each sequence with CACHE 1, what undoes the last consecutive grants to this attempt.
+static RETURNS: BackendLocal<RefCell<Vec<SequenceReturn>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 /// Returns the next value that an earlier attempt took, or else a new one from `generate_value`. `sequence` is a
 /// relfilenumber, which RESTART changes.
 #[inline]
 pub fn take_sequence_value(sequence: Oid, generate_value: impl FnOnce() -> i64) -> i64 {
-    let generation = get_state().sequence_ranges.get_generation();
     let mut values = VALUES.borrow_mut();
-    values.retain(|recorded| recorded.generation == generation);
     if let Some(recorded) =
         values.iter_mut().find(|recorded| recorded.sequence == sequence && recorded.grant_lsn.is_some())
     {
@@ -43,7 +46,7 @@ pub fn take_sequence_value(sequence: Oid, generate_value: impl FnOnce() -> i64) 
     }
     let value = generate_value();
     if get_mode() != Mode::Direct {
-        VALUES.borrow_mut().push(RecordedValue { sequence, value, generation, grant_lsn: None });
+        VALUES.borrow_mut().push(RecordedValue { sequence, value, grant_lsn: None });
     }
     value
 }
@@ -52,8 +55,18 @@ pub fn discard_sequence_values() {
     VALUES.borrow_mut().clear();
 }
 
-pub fn discard_values_of_sequence(sequence: Oid) {
-    VALUES.borrow_mut().retain(|recorded| recorded.sequence != sequence);
+pub fn record_sequence_grant(sequence: SequenceId, grant: &SequenceGrant) {
+    if get_mode() != Mode::Direct {
+        let mut returns = RETURNS.borrow_mut();
+        let previous = returns.extract_if(.., |each| each.sequence == sequence).next();
+        let previous = previous.filter(|previous| Some(previous.last_grant) == grant.previous_id);
+        let state = previous.map_or(grant.initial_state, |previous| previous.state);
+        returns.push(SequenceReturn { sequence, last_grant: grant.id, state });
+    }
+}
+
+pub fn has_sequence_grant(sequence: SequenceId) -> bool {
+    RETURNS.borrow().iter().any(|each| each.sequence == sequence)
 }
 
 /// Gives back to the node the values that an earlier attempt took, and that this one has not reached.
@@ -71,19 +84,21 @@ pub fn return_sequence_value(sequence: SequenceId, value: i64, grant_lsn: Lsn) {
 }
 
 pub(super) fn set_unused_values(values: SequenceValueList) {
-    let to_recorded = |(sequence, value, generation): (u32, i64, u64)| RecordedValue {
-        sequence: sequence.into(),
-        value,
-        generation,
-        grant_lsn: Some(get_state().sequence_ranges.get_grant_lsn(SequenceId(sequence))),
-    };
-    VALUES.borrow_mut().extend(values.into_iter().map(to_recorded));
+    for taken in values {
+        match taken {
+            TakenSequenceValues::Cached { sequence, value } => {
+                let grant_lsn = Some(get_state().sequence_ranges.get_grant_lsn(SequenceId(sequence)));
+                VALUES.borrow_mut().push(RecordedValue { sequence: sequence.into(), value, grant_lsn });
+            }
+            TakenSequenceValues::Ordered(unused) => crate::sequence::queue_returns([unused]),
+        }
+    }
 }
 
 pub(super) fn take_values() -> SequenceValueList {
-    VALUES
-        .borrow_mut()
+    let (mut values, mut returns) = (VALUES.borrow_mut(), RETURNS.borrow_mut());
+    let cached_values = values
         .drain(..)
-        .map(|recorded| (recorded.sequence.into(), recorded.value, recorded.generation))
-        .collect()
+        .map(|recorded| TakenSequenceValues::Cached { sequence: recorded.sequence.into(), value: recorded.value });
+    cached_values.chain(returns.drain(..).map(TakenSequenceValues::Ordered)).collect()
 }

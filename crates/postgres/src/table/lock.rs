@@ -377,7 +377,6 @@ pub unsafe extern "C-unwind" fn lock_row(
         let newest;
         (newest, outcome) = lock_newest_version(&layout, outcome, command, lock);
         if let Some(newest) = newest {
-            sequence::record_locking_read();
             *identifier = handle::create_handle(layout.id, newest.as_row());
             row = newest;
         }
@@ -391,10 +390,11 @@ pub unsafe extern "C-unwind" fn lock_row(
         let name = ffi::get_relation_name(table).to_string_lossy();
         Report::new("55P03", format!("could not obtain lock on row in relation \"{name}\"")).raise();
     }
-    let is_foreign_key_check = mode == LockMode::KeyShare && pg_sys::InNoForceRLSOperation();
-    if let (Outcome::Current, Origin::Committed(lsn), false) = (&outcome, row.origin, is_foreign_key_check) {
-        sequence::record_explicit_locks((mode == LockMode::KeyShare).into(), 0);
-        sequence::record_locked_version(lsn);
+    if let (Outcome::Current, Origin::Committed(_), LockMode::KeyShare) = (&outcome, row.origin, mode)
+        // That is how a foreign key check runs.
+        && !pg_sys::InNoForceRLSOperation()
+    {
+        sequence::record_key_share_lock();
     }
     // `identifier` may point into `slot`, which is cleared first.
     let locked_identifier = *identifier;

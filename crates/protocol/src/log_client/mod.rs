@@ -6,6 +6,7 @@
 mod backup_heartbeat;
 mod identity;
 mod read_position;
+mod sequences;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};

@@ -2,6 +2,7 @@
 
 mod backend;
 mod gateway;
+mod ordered_sequence;
 mod sales;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{Column, ColumnType, Commit, Record, SessionId, TableDescriptor, TransactionId};
 
 use self::backend::Backend;
+use self::ordered_sequence::{CREATE_SEQUENCE, check_sequence_values};
 use crate::model::TABLE;
 use crate::world::{Host, World};
 
@@ -29,7 +31,11 @@ pub async fn create_table(host: &Host) {
     let table =
         TableDescriptor { id: TABLE, columns: vec![Column::new("value", ColumnType::Binary)], ..Default::default() };
     let transaction = TransactionId { session, slot: 0, sequence: 1 };
-    let commit = Commit { transaction, catalog_changes: vec![CatalogChange::PutTable(table)], ..Default::default() };
+    let commit = Commit {
+        transaction,
+        catalog_changes: vec![CatalogChange::PutTable(table), CREATE_SEQUENCE],
+        ..Default::default()
+    };
     host.submit_record(Record::Commit(commit)).await.expect("no fault is injected yet");
 }
 
@@ -68,7 +74,7 @@ pub fn start_client(host: Host) {
         };
         let free_ids = sales::FreeIds::default();
         let backends = (0..BACKEND_COUNT).map(|_| Backend::new(world, &client, &free_ids).run_transactions());
-        futures::join!(join_all(backends), check_read_positions(world, &client));
+        futures::join!(join_all(backends), check_read_positions(world, &client), check_sequence_values(world, &client));
     });
 }
 

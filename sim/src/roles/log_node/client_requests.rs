@@ -39,6 +39,12 @@ impl LogProcess {
                     self.unconfirmed_reads.push(callback);
                 }
             }
+            LogRequest::TakeSequenceValues(request, responder) => node.take_sequence_values(request, |mut grants| {
+                if world.planted_fault == Some(PlantedFault::TakeValuesFromDeposedLeader) {
+                    grants.term = u64::MAX;
+                }
+                Box::new(|result| responder.send(result.map(|_| grants)))
+            }),
             LogRequest::FollowChanges(request, responder) => {
                 let skips_changes = world.planted_fault == Some(PlantedFault::IgnoreLostChanges);
                 let after = if skips_changes { node.get_state().lsn } else { request.after };

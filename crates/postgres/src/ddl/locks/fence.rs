@@ -158,9 +158,6 @@ pub unsafe fn acquire_cluster_locks_with(wait_policy: WaitPolicy) {
     if peers::acquire_locks_within(&cluster_locks, timeout) {
         snapshot::discard_position();
         locks::count_cluster_lock();
-        if cluster_locks.iter().any(locks::HeldLock::excludes_writers) {
-            crate::ddl::shared::get_state().sequence_ranges.expire_ranges();
-        }
     }
     missed::store_ddl_locks(&cluster_locks, wait_policy);
     let writer_locks = cluster_locks.iter().filter(|lock| lock.excludes_writers());

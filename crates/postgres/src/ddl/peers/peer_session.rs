@@ -10,7 +10,7 @@ use crate::ddl::apply;
 use crate::ddl::apply::progress;
 use crate::ddl::catalog::store;
 use crate::ddl::locks::order::acquire_locks;
-use crate::ddl::locks::{APPLY_LOCK, HeldLock, TopOwnerScope};
+use crate::ddl::locks::{APPLY_LOCK, TopOwnerScope};
 use crate::ddl::peers::PeerRequest;
 use crate::ddl::shared::get_state;
 use crate::error::OrRaise;
@@ -24,7 +24,6 @@ static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false)
 static IS_PREPARED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_COMMITTED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_WRITTEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-static HAS_EXCLUDED_WRITERS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn is_serving() -> bool {
     IS_SERVING.get()
@@ -51,7 +50,6 @@ unsafe fn serve_request(request: PeerRequest) {
             IS_SERVING.set(true);
         }
         PeerRequest::Lock { locks, named_relations, is_restart, .. } => {
-            HAS_EXCLUDED_WRITERS.set(HAS_EXCLUDED_WRITERS.get() || locks.iter().any(HeldLock::excludes_writers));
             acquire_locks(locks, &named_relations, is_restart);
             crate::transaction::wait_for_deferred_commits();
         }
@@ -63,7 +61,6 @@ unsafe fn serve_request(request: PeerRequest) {
         }
         PeerRequest::Unlock { mut locks, request_count } => {
             locks.extend(apply::temporary_dependents::take_deletion_locks(request_count));
-            expire_sequence_ranges();
             let _owner = TopOwnerScope::enter();
             for lock in locks {
                 while lock.is_held() {
@@ -101,13 +98,6 @@ unsafe fn serve_request(request: PeerRequest) {
     }
 }
 
-/// The statements that follow the other node's lock must get greater values than its holder and the holders before it.
-fn expire_sequence_ranges() {
-    if HAS_EXCLUDED_WRITERS.get() {
-        get_state().sequence_ranges.expire_ranges();
-    }
-}
-
 /// Runs before the locks are released.
 pub unsafe fn end_transaction(is_committed: bool) {
     if IS_SERVING.take() {
@@ -120,8 +110,6 @@ pub unsafe fn end_transaction(is_committed: bool) {
             }
         }
         IS_ENTRY_WRITTEN.set(false);
-        expire_sequence_ranges();
-        HAS_EXCLUDED_WRITERS.set(false);
         apply::temporary_dependents::clear_requests();
         nodes::end_peer_transaction();
     }
