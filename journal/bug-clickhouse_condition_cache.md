@@ -13,6 +13,6 @@ Found by a model that tested the clients and connectors.
 ClickHouse with default settings still returned 0 rows for 100.
 
 - **Rejected.** Refusing `ReusedName` and rewriting the files. It costs a rewrite of the table, and it compares only with the names that a file was written with.
-  It misses a name that two columns held one after the other since, as in the tests `rename_twice` and `add_twice`.
+  It misses a name that two columns held one after the other since, as in the test `rename_twice`.
 - **Chosen.** The cache also distinguishes the table's UUID, which comes from the catalog. For ClickHouse the UUID now depends on the schema. The setting is no longer printed.
 - **Cost.** No rewrite and no refusal. ClickHouse gets its own metadata file and manifest list: 2 more PUTs for a position that another engine also reads.

@@ -41,6 +41,18 @@ EXPRESSIONS = [
     *("instant AT TIME ZONE 'EST'", "local_time AT TIME ZONE 'Asia/Tokyo'", "date_trunc('day', instant, 'UTC')"),
     *("to_char(instant, 'YYYY-MM-DD HH24:MI TZ tz OF TZH:TZM')", "to_char(day, 'DD HH24 OF')", "'epoch'::timestamptz"),
     *("current_date = now()::date", "localtimestamp = now()::timestamp", "localtimestamp - (now() AT TIME ZONE 'UTC')"),
+    *(
+        "date_part('epoch', day)",
+        "extract(epoch FROM day)",
+        "day AT TIME ZONE 'UTC'",
+        "date '2024-06-01' - instant",
+        "date '2024-06-01' - local_time",
+    ),
+    *(
+        "age(day, date '2024-06-01')",
+        "date_bin('5 hours', day, date '2024-06-01')",
+        "age(local_time, date '2024-06-01')",
+    ),
     "count(*) OVER (ORDER BY instant RANGE '2 hours' PRECEDING)",
 ]
 

@@ -66,6 +66,8 @@ define_functions! {
     "extract"(unit: Unit, value: TimestampTz) -> Numeric =
         extract_from_timestamp(unit, value)?.map(|field| field.exact);
     "extract"(unit: Unit, interval: Interval) -> Numeric = interval.extract_field(unit)?.map(|field| field.exact);
+    "date_part"(unit: Unit, date: Date) -> Float8 =
+        extract_from_timestamp(unit, combine_date_and_time(date, 0)?)?.map(|field| field.float);
     "date_part"(unit: Unit, time: Time) -> Float8 = extract_from_time(unit, time)?.float;
     "date_part"(unit: Unit, value: Timestamp) -> Float8 = extract_from_timestamp(unit, value)?.map(|field| field.float);
     "date_part"(unit: Unit, value: TimestampTz) -> Float8 =
