@@ -6,4 +6,5 @@
 - **Fix:** A query gets its position at its start if it does not set the command tag, or if its target's rules make several queries of its command.
 - **Failed first:** Doing so after a hand-over failed the speculation of a function that updates a hot row and then inserts into a table with a rule.
 - **Cost:** One request for a position, unless the statement speculates or has a recent one. Each write looks up its target in the relation cache. Not measured.
+- **Replaced** by [wait epochs](wait-epochs.md), which cover a shared snapshot at no cost.
 - **Test:** `tests/regressions/test_rule_action_follows_wait.py`. Its cases pass on stock PostgreSQL too.

@@ -13,17 +13,16 @@ SCHEMA = """CREATE TABLE limits (id int PRIMARY KEY, max_total int); INSERT INTO
 COLUMN_TYPES = {"domain": "limited_total", "table": "int CHECK (is_within_limit(total))"}
 
 
-def update_after_row_wait(cluster: Cluster, column_type: str, condition: str) -> str:
+def update_after_row_wait(cluster: Cluster, column_type: str, condition: str, value: str = "total * 2") -> str:
     with open_sessions(cluster, 0, 0) as (holder, waiter):
         holder.run_checked(SCHEMA.format(column_type=column_type))
         holder.run_checked("BEGIN; UPDATE orders SET total = 100; UPDATE limits SET max_total = 150")
-        result = waiter.start_blocked(f"UPDATE orders SET total = total * 2 WHERE {condition} RETURNING total")
+        result = waiter.start_blocked(f"UPDATE orders SET total = {value} WHERE {condition} RETURNING total")
         holder.run_checked("COMMIT")
         return get_summary(result)
 
 
 @pytest.mark.parametrize("case", COLUMN_TYPES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_update_by_primary_key(shared_cluster: Cluster, case: str) -> None:
     assert update_after_row_wait(shared_cluster, COLUMN_TYPES[case], "id = 1") == "200"
 
@@ -31,3 +30,7 @@ def test_update_by_primary_key(shared_cluster: Cluster, case: str) -> None:
 @pytest.mark.parametrize("case", COLUMN_TYPES)
 def test_update_by_scan_control(shared_cluster: Cluster, case: str) -> None:
     assert update_after_row_wait(shared_cluster, COLUMN_TYPES[case], "total > 0") == "200"
+
+
+def test_cast_to_domain(shared_cluster: Cluster) -> None:
+    assert update_after_row_wait(shared_cluster, "int", "id = 1", "(total * 2)::limited_total") == "200"

@@ -58,7 +58,6 @@ def test_single_row_insert_misses_commit_during_its_wait(shared_cluster) -> None
 
 
 @pytest.mark.parametrize("case", ["simple_expression", "call_argument"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_expression_misses_commit_during_its_wait(shared_cluster, case: str) -> None:
     check_price(shared_cluster.get_postgres_url(), STATEMENTS[case])
 

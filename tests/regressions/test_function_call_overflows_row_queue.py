@@ -50,7 +50,6 @@ def count_errors(cluster: Cluster, statement: str, schema: str = SCHEMA, setup_s
 
 
 @pytest.mark.parametrize("case", ASSIGNMENTS)
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_update_that_calls_a_function(cluster: Cluster, case: str) -> None:
     assert count_errors(cluster, f"UPDATE products SET {ASSIGNMENTS[case]} WHERE id = 1") == {}
 

@@ -108,6 +108,11 @@ pub enum Request {
         lsn: Lsn,
         key_count: u32,
     },
+    /// Returns a read position for the waits of other processes. Of the channel's earlier positions, only those from
+    /// `oldest_lsn` on stay readable.
+    RenewWaitPositions {
+        oldest_lsn: Option<Lsn>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -130,8 +135,7 @@ pub enum Reply {
         check_index: usize,
         applied_lsn: Lsn,
     },
-    /// The checks have passed, and the wait for a stable key has ended. The position covers the checks. For `Lock` it is
-    /// from the start of the wait, and covers the commits that were acknowledged before the request.
+    /// The checks have passed, and the wait for a stable key has ended. The position covers the checks.
     KeyInTransition(Lsn),
     /// A speculation has waited this long. It holds its deferred locks, and a single target may still be queued. So the
     /// caller must either end the speculation and repeat the request, or roll back.
@@ -153,6 +157,16 @@ pub enum Reply {
     },
     LockWaits(LockWaits),
     Victims(Vec<WaitEdge>),
+    /// The reply to any request, after the positions of the waits since the last reply.
+    AfterWaits(Vec<WaitPosition>, Box<Result<Reply>>),
+}
+
+/// A read position from before a lock wait was listed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WaitPosition {
+    /// The insert check that waited, or `None` for the request's targets.
+    pub check_number: Option<u64>,
+    pub lsn: Lsn,
 }
 
 /// The read that a snapshot is about to start with.
@@ -211,7 +225,7 @@ pub enum WaitPolicy {
     /// Fails with `LockNotAvailable` at once.
     NoWait,
     /// As `Block` or `Timeout`, but fails with `KeyInTransition` instead of waiting for an insert or a delete. That ends
-    /// a speculation, and the newest known position is then from the start of the wait.
+    /// a speculation.
     WhileKeyIsStable(Option<Duration>),
 }
 
@@ -256,6 +270,8 @@ pub struct LockRequest {
     pub has_read_position: bool,
     /// Makes the locks on `targets` provisional. There must be no `checks`, and `wait_policy` must be `NoWait`.
     pub slot_range: Option<SlotRange>,
+    /// The caller's number for the first of `checks`. `None` if the caller needs no [`WaitPosition`].
+    pub first_check_number: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -184,3 +184,11 @@ macro_rules! call_guarded {
     };
 }
 pub(crate) use call_guarded;
+
+/// Maps `count` zeroed values for the life of the process. The children of the postmaster share its mappings.
+pub unsafe fn map_shared_zeroed<T>(count: usize) -> *mut T {
+    let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_ANONYMOUS);
+    let address = libc::mmap(std::ptr::null_mut(), count * size_of::<T>(), protection, flags, -1, 0);
+    assert_ne!(address, libc::MAP_FAILED, "cannot map shared memory: {}", std::io::Error::last_os_error());
+    address.cast()
+}

@@ -5,6 +5,7 @@
 
 #![allow(unsafe_op_in_unsafe_fn, clippy::missing_safety_doc)]
 
+mod barrier;
 mod builtin;
 mod codec;
 mod ctid;
@@ -59,6 +60,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     transaction::install_hooks();
     planner::install_hooks();
     executor::install_hooks();
+    barrier::install_hooks();
     speculation::install_hooks();
     ddl::initialize();
     sequence::initialize();

@@ -15,10 +15,7 @@ static RELEASE_TIME_NS: OnceLock<&AtomicU64> = OnceLock::new();
 
 /// Runs in the postmaster, whose shared mapping every backend inherits.
 pub unsafe fn install_hooks() {
-    let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
-    let address = libc::mmap(std::ptr::null_mut(), size_of::<u64>(), libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
-    assert_ne!(address, libc::MAP_FAILED, "cannot map shared memory: {}", std::io::Error::last_os_error());
-    RELEASE_TIME_NS.get_or_init(|| AtomicU64::from_ptr(address.cast()));
+    RELEASE_TIME_NS.get_or_init(|| AtomicU64::from_ptr(crate::ffi::map_shared_zeroed(1)));
     pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
 }
 

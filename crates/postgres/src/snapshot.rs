@@ -1,8 +1,8 @@
 //! Gives PostgreSQL's snapshots their log positions.
 //!
-//! PostgreSQL has no snapshot hook, so a snapshot is numbered in `speculativeToken`, a field that MVCC snapshots leave
-//! unused and that copies preserve. It gets its position at its first read, so a statement that only inserts or only
-//! locks makes no request for one. Invariant: a position never moves, and a later snapshot never has an earlier one.
+//! A statement's snapshot gets its position at its first read, so a statement that only inserts or only locks makes no
+//! request for one. That is equivalent to a later start of the statement, unless it was seen to wait. Such a wait gives
+//! the earlier snapshots its own position: see `waits::epochs`.
 
 use std::cell::RefCell;
 
@@ -18,12 +18,8 @@ use crate::ddl::catalog::FIRST_USER_OID;
 use crate::error::Report;
 use crate::local::BackendLocal;
 use crate::transaction::StorageTransaction;
-use crate::{ddl, ffi, lock_releases, parallel, settings, speculation, transaction};
-
-const UNNUMBERED: u32 = 0;
-/// Marks `GetLatestSnapshot`'s static, and so its copies until they are numbered.
-const LATEST: u32 = 1;
-const FIRST_NUMBER: u32 = 2;
+use crate::waits::epochs::{self, Epoch};
+use crate::{ddl, ffi, lock_releases, parallel, relation, settings, speculation, transaction};
 
 /// The snapshots of one client message share a read position, since no commit that the client has heard of can be
 /// missing from it. They ask again after a possible wait for a table lock and, so that a polling loop sees new commits,
@@ -73,9 +69,6 @@ pub unsafe fn prepare_copy() {
 }
 
 struct Positions {
-    next_number: u32,
-    /// Each position, with the first snapshot number that is not covered by it or by an earlier entry.
-    assigned: Vec<(u32, Lsn)>,
     /// The position of a REPEATABLE READ or SERIALIZABLE transaction.
     transaction_lsn: Option<Lsn>,
     leased_history_lsn: Option<Lsn>,
@@ -83,24 +76,18 @@ struct Positions {
     /// With the time at which its batch began.
     prefetched: Option<(PrefetchedPosition, u64)>,
     is_reuse_disabled: bool,
-    is_latest_marked: bool,
 }
 
 static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::new(Positions {
-    next_number: FIRST_NUMBER,
-    assigned: Vec::new(),
     transaction_lsn: None,
     leased_history_lsn: None,
     last_request: None,
     prefetched: None,
     is_reuse_disabled: false,
-    is_latest_marked: false,
 }));
 
 pub fn end_transaction() {
     let mut positions = POSITIONS.borrow_mut();
-    positions.assigned.clear();
-    positions.next_number = FIRST_NUMBER;
     positions.transaction_lsn = None;
     positions.leased_history_lsn = None;
     positions.last_request = None;
@@ -141,6 +128,12 @@ unsafe fn accept_prefetched_position() {
 
 pub unsafe fn uses_transaction_snapshot() -> bool {
     pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as i32
+}
+
+/// Returns whether the snapshots of statements get their positions at their first reads.
+#[inline]
+pub unsafe fn defers_positions() -> bool {
+    !uses_transaction_snapshot() && !parallel::is_worker() && settings::get_read_lsn().is_none()
 }
 
 /// Returns a position that covers every commit acknowledged before the call.
@@ -231,7 +224,7 @@ unsafe fn set_transaction_lsn(lsn: Lsn) -> Lsn {
 fn end_speculation() {
     speculation::validate();
     let validated_lsn = transaction::with_active(|transaction| transaction.take_validated_lsn()).unwrap_or_default();
-    POSITIONS.borrow_mut().assigned.iter_mut().for_each(|(_, lsn)| *lsn = validated_lsn.max(*lsn));
+    epochs::raise_positions(validated_lsn);
 }
 
 fn get_history_lsn() -> Option<Lsn> {
@@ -244,90 +237,70 @@ fn get_history_lsn() -> Option<Lsn> {
     Some(lsn)
 }
 
-/// Returns the snapshot's number, or `None` if it is the snapshot of the whole transaction.
-unsafe fn assign_number(snapshot: pg_sys::Snapshot) -> Option<u32> {
-    let token = (*snapshot).speculativeToken;
-    if token >= FIRST_NUMBER {
-        return Some(token);
-    }
-    if token == UNNUMBERED && uses_transaction_snapshot() {
-        return None;
-    }
-    let mut positions = POSITIONS.borrow_mut();
-    let number = positions.next_number;
-    positions.next_number = number.checked_add(1).expect("a transaction takes fewer than 2^32 snapshots");
-    if (*snapshot).copied {
-        (*snapshot).speculativeToken = number;
-    }
-    Some(number)
+/// Returns `None` for the snapshot of the whole transaction.
+#[inline]
+unsafe fn get_statement_epoch(snapshot: pg_sys::Snapshot) -> Option<Epoch> {
+    (!uses_transaction_snapshot() || epochs::is_latest(snapshot)).then(|| epochs::get_epoch(snapshot))
 }
 
-/// Returns whether a read has fixed the position of a statement's snapshot.
+#[inline]
+unsafe fn is_mvcc(snapshot: pg_sys::Snapshot) -> bool {
+    (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_MVCC
+}
+
+/// Returns whether a read or a wait has fixed the position of a statement's snapshot.
 #[inline]
 pub unsafe fn has_position(snapshot: pg_sys::Snapshot) -> bool {
-    let number = (*snapshot).speculativeToken;
-    number >= FIRST_NUMBER && POSITIONS.borrow().assigned.last().is_some_and(|&(end_number, _)| number < end_number)
+    is_mvcc(snapshot) && get_statement_epoch(snapshot).and_then(epochs::find_position).is_some()
 }
 
 unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
     if let Some(lsn) = get_history_lsn().or_else(|| parallel::get_position()) {
         return lsn;
     }
-    if (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC {
+    if !is_mvcc(snapshot) {
         return get_current_lsn();
     }
-    let Some(number) = assign_number(snapshot) else { return get_transaction_lsn(snapshot) };
-    {
-        let assigned = &POSITIONS.borrow().assigned;
-        if let Some(&(_, lsn)) = assigned.get(assigned.partition_point(|&(end_number, _)| end_number <= number)) {
-            return lsn;
-        }
+    let Some(epoch) = get_statement_epoch(snapshot) else { return get_transaction_lsn(snapshot) };
+    match epochs::find_position(epoch) {
+        Some(position) if position.is_used => position.lsn,
+        // This runs the pending checks, which may wait, and applies the schema of any wait's position.
+        _ => use_position(epoch, get_current_lsn()),
     }
-    assign_position(get_current_lsn())
 }
 
-/// Gives `lsn` to the numbered snapshots that have no position.
-unsafe fn assign_position(lsn: Lsn) -> Lsn {
-    let end_number = POSITIONS.borrow().next_number;
-    assign_position_below(end_number, lsn)
-}
-
-/// Returns whether `snapshot` is a statement's, and would get its position at its next read.
-#[inline]
-pub unsafe fn lacks_position(snapshot: pg_sys::Snapshot) -> bool {
-    snapshot.as_ref().is_some_and(|snapshot| snapshot.speculativeToken >= FIRST_NUMBER) && !has_position(snapshot)
-}
-
-/// Gives the current position to `snapshot`, which must lack one, and to the earlier snapshots that do.
-pub unsafe fn assign_positions_through(snapshot: pg_sys::Snapshot) {
-    assign_position_below((*snapshot).speculativeToken + 1, get_current_lsn());
-}
-
-unsafe fn assign_position_below(end_number: u32, lsn: Lsn) -> Lsn {
+unsafe fn use_position(epoch: Epoch, current_lsn: Lsn) -> Lsn {
+    let lsn = epochs::use_position(epoch, current_lsn);
     transaction::with_active(|transaction| transaction.track_reads_at(lsn, pg_sys::InNoForceRLSOperation()));
-    let mut positions = POSITIONS.borrow_mut();
-    positions.assigned.pop_if(|(_, last_lsn)| *last_lsn == lsn);
-    positions.assigned.push((end_number, lsn));
     lsn
 }
 
-/// Must directly follow a lock request that has failed with `KeyInTransition`. Gives the waiting statement the position
-/// from the start of its wait, since a new one could include the commit that it waited for.
-pub unsafe fn assign_wait_position() {
-    assign_position(transaction::with(|transaction| block_on(transaction.get_next_snapshot_lsn())));
-    // This applies the schema of that position.
-    fetch_newest_lsn();
+/// Gives up the positions of waits at which `table` or one of its indexes did not exist. `snapshot` has read nothing at them, so
+/// its statement can instead follow the DDL that it has waited for.
+#[inline]
+unsafe fn skip_positions_before_rewrite(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) {
+    let Some(epoch) = is_mvcc(snapshot).then(|| get_statement_epoch(snapshot)).flatten() else { return };
+    while let Some(position) = epochs::find_position(epoch).filter(|position| !position.is_used) {
+        let current_lsn = get_current_lsn();
+        let is_newer = |relation| !ddl::exists_at(relation, position.lsn) && ddl::exists_at(relation, current_lsn);
+        let layout = relation::get_layout(table);
+        let mut indexes = layout.secondary_indexes.iter().map(|index| relation::open_relation(index.oid));
+        if position.lsn >= ddl::get_schema_lsn() || !is_newer(table) && !indexes.any(|index| is_newer(index.as_ptr())) {
+            return;
+        }
+        epochs::discard_unused_position(epoch);
+    }
 }
 
 /// Gives a statement's snapshot its position at once, and the catalog rows of that position.
 pub unsafe fn align_statement_snapshot(snapshot: pg_sys::Snapshot) {
     if !parallel::is_worker()
         && settings::get_read_lsn().is_none()
-        && assign_number(snapshot).is_some()
+        && let Some(epoch) = get_statement_epoch(snapshot)
         && !has_position(snapshot)
     {
         end_speculation();
-        assign_position(ddl::align_snapshots(&[snapshot]));
+        use_position(epoch, ddl::align_snapshots(&[snapshot]));
     }
 }
 
@@ -344,18 +317,14 @@ pub unsafe fn align_query_snapshot(query: &pg_sys::QueryDesc) {
     }
 }
 
-/// Numbers the snapshot of a query that is starting. A transaction's snapshot gets its position at once, and so does
-/// one that `is_used_later`, by a cursor or by another action of a rule.
-pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_used_later: bool) {
-    if snapshot.is_null() || (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC || parallel::is_worker() {
+/// Must run before each statement that has a snapshot. A transaction's snapshot gets its position at once, and so does that of
+/// a cursor, which reads in later statements.
+pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
+    if snapshot.is_null() || !is_mvcc(snapshot) || parallel::is_worker() {
         return;
     }
-    let is_transaction_snapshot = assign_number(snapshot).is_none();
-    if is_transaction_snapshot && !POSITIONS.borrow().is_latest_marked {
-        (*pg_sys::GetLatestSnapshot()).speculativeToken = LATEST;
-        POSITIONS.borrow_mut().is_latest_marked = true;
-    }
-    if is_used_later || is_transaction_snapshot {
+    epochs::locate_static_snapshots();
+    if get_statement_epoch(snapshot).is_none() || is_cursor {
         get_snapshot_lsn(snapshot);
     }
 }
@@ -377,15 +346,12 @@ pub unsafe fn resolve(snapshot: pg_sys::Snapshot) -> Snapshot {
 pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) -> Snapshot {
     let snapshot = if snapshot.is_null() { &raw mut pg_sys::SnapshotSelfData } else { snapshot };
     // The query of REFRESH or CREATE TABLE AS keeps the transaction's snapshot.
-    let is_transaction_snapshot = || {
-        (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_MVCC
-            && POSITIONS.borrow().is_latest_marked
-            && assign_number(snapshot).is_none()
-    };
+    let is_transaction_snapshot = || is_mvcc(snapshot) && get_statement_epoch(snapshot).is_none();
     if ddl::fence_writers(table) && !is_transaction_snapshot() {
         let lsn = fetch_newest_lsn();
         return Snapshot { lsn, ..resolve(snapshot) };
     }
+    skip_positions_before_rewrite(table, snapshot);
     let resolved = resolve(snapshot);
     ddl::check_statement_catalog();
     check_existence(table, resolved.lsn);

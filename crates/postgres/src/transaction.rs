@@ -13,6 +13,7 @@ use waterline_types::{Error, ErrorKind, Lsn, Result};
 
 use crate::error::{OrRaise, Report, raise_error, raise_unsupported};
 use crate::local::BackendLocal;
+use crate::waits::{epochs, table_waits};
 use crate::{ddl, handle, index, lock_releases, pool, scan, settings, snapshot, speculation, spill, table};
 
 const TOP_NESTING_LEVEL: i32 = 1;
@@ -76,9 +77,25 @@ pub fn connect() -> Result<StorageTransaction> {
     Ok(Transaction::new(connection.with_slow_request_observer(crate::waits::set_storage_wait)))
 }
 
+/// Every operation that may insert, wait or change the mode runs through this function, which keeps the wait epochs current.
+#[inline]
+fn run_operation<T>(transaction: &mut StorageTransaction, operation: impl FnOnce(&mut StorageTransaction) -> T) -> T {
+    let (check_count, was_speculating) = (transaction.get_check_count(), transaction.is_speculating());
+    let result = operation(transaction);
+    (check_count..transaction.get_check_count()).for_each(epochs::record_check);
+    if let Some(positions) = transaction.take_wait_positions() {
+        positions.into_iter().for_each(epochs::record_storage_wait);
+    }
+    if transaction.is_speculating() != was_speculating {
+        table_waits::set_speculating(!was_speculating);
+    }
+    result
+}
+
 impl Session {
     fn connect() -> Result<Self> {
-        let transaction = connect()?;
+        let mut transaction = connect()?;
+        transaction.enable_wait_positions();
         Ok(Self {
             transaction,
             is_active: false,
@@ -116,7 +133,10 @@ impl Session {
     /// `WHEN OTHERS` does not catch. The enclosing statement then runs again, or reports the error of its checks.
     #[cold]
     fn create_savepoint(&mut self) -> Result<Savepoint> {
-        let result = self.enclosing_violation.take().map_or_else(|| block_on(self.transaction.create_savepoint()), Err);
+        let result = self.enclosing_violation.take().map_or_else(
+            || run_operation(&mut self.transaction, |transaction| block_on(transaction.create_savepoint())),
+            Err,
+        );
         result.inspect_err(|error| {
             let has_speculation_failed =
                 error.kind == ErrorKind::SerializationFailure && self.transaction.is_speculating();
@@ -143,7 +163,7 @@ fn with_session<T>(function: impl FnOnce(&mut Session) -> Result<T>) -> Result<T
 pub fn try_with<T>(function: impl FnOnce(&mut StorageTransaction) -> Result<T>) -> Result<T> {
     speculation::check_not_discarded();
     with_session(|session| {
-        session.begin_use().and_then(|()| function(&mut session.transaction)).inspect_err(|error| {
+        session.begin_use().and_then(|()| run_operation(&mut session.transaction, function)).inspect_err(|error| {
             session.has_connection_error |= matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
         })
     })
@@ -176,7 +196,11 @@ pub fn with<T>(function: impl FnOnce(&mut StorageTransaction) -> Result<T>) -> T
 
 /// Runs `function` if the storage transaction has begun. Starts no savepoint, so `function` must not write or lock.
 pub fn with_active<T>(function: impl FnOnce(&mut StorageTransaction) -> T) -> Option<T> {
-    SESSION.borrow_mut().as_mut().filter(|session| session.is_active).map(|session| function(&mut session.transaction))
+    SESSION
+        .borrow_mut()
+        .as_mut()
+        .filter(|session| session.is_active)
+        .map(|session| run_operation(&mut session.transaction, function))
 }
 
 #[cold]
@@ -214,7 +238,7 @@ pub fn try_check_inserts() -> bool {
     let Ok(mut session) = SESSION.try_borrow_mut() else { return true };
     let Some(Session { transaction, enclosing_violation, is_active: true, .. }) = &mut *session else { return true };
     if enclosing_violation.is_none() && !transaction.can_defer_checks() {
-        *enclosing_violation = block_on(transaction.check_inserts()).err();
+        *enclosing_violation = run_operation(transaction, |transaction| block_on(transaction.check_inserts())).err();
     }
     enclosing_violation.is_none()
 }
@@ -269,6 +293,8 @@ unsafe fn end_transaction() {
     table::clear_wide_values();
     table::deleted_versions::clear_versions();
     snapshot::end_transaction();
+    epochs::end_transaction();
+    table_waits::end_transaction();
     crate::sequence::clear_old_values();
     crate::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
@@ -333,6 +359,10 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
         SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB => NESTING_LEVEL.set(level - 1),
         _ => return,
     }
+    if event == SUBXACT_EVENT_ABORT_SUB {
+        table_waits::accept_outcome();
+        epochs::resume_current_epoch();
+    }
     let mut session = SESSION.borrow_mut();
     let Some(session) = &mut *session else { return };
     let Some((_, savepoint)) = session.savepoints.pop_if(|(savepoint_level, _)| *savepoint_level == level) else {
@@ -341,7 +371,7 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     if event == SUBXACT_EVENT_ABORT_SUB {
         session.enclosing_violation = None;
         // If releasing the locks fails, they are held until the transaction ends, which is safe.
-        let _ = block_on(session.transaction.rollback_to(savepoint));
+        let _ = run_operation(&mut session.transaction, |transaction| block_on(transaction.rollback_to(savepoint)));
     } else if session.get_savepoint_level() < level - 1 {
         session.savepoints.push((level - 1, savepoint));
     }

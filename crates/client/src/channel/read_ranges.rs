@@ -16,7 +16,7 @@ impl Channel {
     async fn lock_ranges(&mut self, reads: &ReadSet, exempt_sessions: &[SessionId]) -> Result<bool> {
         let ReadSet { request_number, snapshot_lsn, ref ranges } = *reads;
         let (client, transaction) = self.get_or_begin_transaction();
-        client.0.session.expose_waits(&transaction.slot);
+        client.0.session.set_waits_exposed(transaction.id, true);
         let shards =
             ranges.iter().map(|(_, range)| range.get_single_shard()).collect::<Option<_>>().unwrap_or(ShardSet::ALL);
         transaction.record_request(request_number, shards.iter());

@@ -29,8 +29,13 @@ impl SnapshotGuard {
         self.0.fetch_min(lsn.0, Ordering::Relaxed);
     }
 
+    /// Holds `lsn` instead of the positions held so far.
+    pub(crate) fn replace(&self, lsn: Lsn) {
+        self.0.store(lsn.0, Ordering::Relaxed);
+    }
+
     pub(crate) fn release(&self) {
-        self.0.store(Lsn::MAX.0, Ordering::Relaxed);
+        self.replace(Lsn::MAX);
     }
 }
 

@@ -109,9 +109,9 @@ impl Session {
         self.update_slot_user(slot, |user| user.has_submitted_commit = true);
     }
 
-    /// Must precede each request that may wait for a lock, unless the transaction is a speculation.
-    pub fn expose_waits(&self, slot: &Slot) {
-        self.update_slot_user(slot, |user| user.are_waits_exposed = true);
+    /// Sets whether `list_lock_waits` includes the waits of the open transaction `id`. At its start it does not.
+    pub fn set_waits_exposed(&self, id: TransactionId, are_exposed: bool) {
+        self.slots.lock().users[id.slot as usize].iter_mut().for_each(|user| user.are_waits_exposed = are_exposed);
     }
 
     pub fn set_required_holder(&self, slot: &Slot, holder: TransactionId) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use waterline_protocol::log::ReadPosition;
 use waterline_protocol::page::{GetWaitEdges, PageRequest, Participant, ReportWaits, WaitEdge};
 use waterline_protocol::transport::Call;
 use waterline_types::{Result, ShardId, ShardSet, TransactionId, error};
@@ -20,15 +21,16 @@ const MAX_SPECULATIVE_WAIT: Duration = Duration::from_secs(1);
 
 /// The last listing of the client's waits, which its slow speculations share.
 pub(super) struct RecentWaits {
+    request_time: Instant,
     reply_time: Instant,
     holders_by_waiter: BTreeMap<Participant, Vec<Participant>>,
 }
 
 impl RecentWaits {
-    fn new(edges: Vec<WaitEdge>) -> Self {
+    fn new(request_time: Instant, edges: Vec<WaitEdge>) -> Self {
         let mut holders_by_waiter = BTreeMap::<_, Vec<_>>::new();
         edges.into_iter().for_each(|edge| holders_by_waiter.entry(edge.waiter).or_default().push(edge.holder));
-        Self { reply_time: Instant::now(), holders_by_waiter }
+        Self { request_time, reply_time: Instant::now(), holders_by_waiter }
     }
 
     fn list_holders(&self, waiter: Participant) -> BTreeSet<Participant> {
@@ -61,7 +63,7 @@ impl Client {
         self.collect_edges(ShardSet::ALL, GetWaitEdges { session: self.0.session.get_id() }).await
     }
 
-    /// Omits the waits of speculations.
+    /// Omits the waits of speculations, and those that await their position.
     pub(crate) async fn list_lock_waits(&self) -> Result<LockWaits> {
         let exposed_ids = self.0.session.list_exposed_transactions();
         let mut edges = self.fetch_own_edges().await?;
@@ -77,8 +79,7 @@ impl Client {
     pub(crate) async fn detect_long_wait(&self, id: TransactionId) -> Duration {
         let (start_time, mut previous_holders) = (Instant::now(), BTreeSet::new());
         loop {
-            tokio::time::sleep(HOLDER_POLL_INTERVAL).await;
-            let (holders, elapsed) = (Box::pin(self.fetch_recent_holders(id)).await, start_time.elapsed());
+            let (holders, elapsed) = (self.poll_holders(id, start_time).await, start_time.elapsed());
             if holders.iter().any(|holder| previous_holders.contains(holder) || elapsed >= MAX_SPECULATIVE_WAIT) {
                 return elapsed;
             }
@@ -86,13 +87,36 @@ impl Client {
         }
     }
 
-    async fn fetch_recent_holders(&self, id: TransactionId) -> BTreeSet<Participant> {
-        let mut recent = self.0.recent_waits.lock().await;
-        let waits = match recent.take().filter(|waits| waits.reply_time.elapsed() < HOLDER_POLL_INTERVAL) {
-            Some(waits) => waits,
-            None => RecentWaits::new(self.fetch_own_edges().await.unwrap_or_default()),
-        };
-        recent.insert(waits).list_holders(Participant::Transaction(id))
+    /// Returns once an owner has queued the lock request that `id` has just made.
+    pub(crate) async fn wait_until_blocked(&self, id: TransactionId) {
+        let start_time = Instant::now();
+        while self.poll_holders(id, start_time).await.is_empty() {}
+    }
+
+    /// Returns the holders that block `id` after `HOLDER_POLL_INTERVAL`, in a listing that began after `start_time`.
+    async fn poll_holders(&self, id: TransactionId, start_time: Instant) -> BTreeSet<Participant> {
+        tokio::time::sleep(HOLDER_POLL_INTERVAL).await;
+        Box::pin(async {
+            let mut recent = self.0.recent_waits.lock().await;
+            let waits = match recent.take().filter(|waits| waits.reply_time.elapsed() < HOLDER_POLL_INTERVAL) {
+                Some(waits) => waits,
+                None => RecentWaits::new(Instant::now(), self.fetch_own_edges().await.unwrap_or_default()),
+            };
+            let waits = recent.insert(waits);
+            if waits.request_time < start_time {
+                BTreeSet::new()
+            } else {
+                waits.list_holders(Participant::Transaction(id))
+            }
+        })
+        .await
+    }
+
+    /// Like `fetch_read_position`, but does not wait for a failover.
+    pub(crate) async fn fetch_position_promptly(&self) -> Result<ReadPosition> {
+        tokio::time::timeout(CALL_TIMEOUT, self.fetch_read_position())
+            .await
+            .map_err(|_| error!(Unavailable, "the log gave no read position within {CALL_TIMEOUT:?}"))?
     }
 
     /// One page server is enough, because they exchange their edges.

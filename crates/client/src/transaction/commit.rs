@@ -99,6 +99,8 @@ impl<S: Storage> Transaction<S> {
         // A validation reports no duplicate, so its checks need not stay pending.
         let checks = validation.is_some().then(|| std::mem::take(&mut self.pending_checks));
         let mut locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
+        // No snapshot reads after the commit.
+        locks.first_check_number = None;
         locks.checks = checks.unwrap_or(locks.checks);
         let writes = self.stream_intents(&mut tables).await?;
         let changed_columns = self.list_changed_columns(&writes, validation.as_ref());

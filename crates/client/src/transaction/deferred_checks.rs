@@ -17,8 +17,9 @@ impl<S: Storage> Transaction<S> {
     /// Returns the request that `check_inserts` would make. Before any other use of the transaction, the caller must call
     /// `accept_checks` if the reply was `Locked`, and otherwise release the request's locks.
     pub fn take_check_request(&mut self) -> LockRequest {
-        // The gateway limits the wait by itself.
-        LockRequest { check_wait_policy: WaitPolicy::Block, ..self.build_lock_request(Vec::new(), WaitPolicy::Block) }
+        // The gateway limits the wait by itself, and the statement has ended.
+        let request = self.build_lock_request(Vec::new(), WaitPolicy::Block);
+        LockRequest { check_wait_policy: WaitPolicy::Block, first_check_number: None, ..request }
     }
 
     /// The caller must also pass the reply's position to `observe_lsn`.

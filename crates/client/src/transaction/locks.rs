@@ -404,6 +404,10 @@ impl<S: Storage> Transaction<S> {
             min_lsn: self.newest_known_lsn,
             has_read_position: matches!(self.mode, Mode::Uncached { has_read_position: true }),
             slot_range: None,
+            first_check_number: self
+                .wait_positions
+                .as_ref()
+                .map(|_| self.check_count - self.pending_checks.len() as u64),
         }
     }
 

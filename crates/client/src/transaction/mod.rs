@@ -24,6 +24,7 @@ mod scan;
 mod sequences;
 mod speculation;
 mod version_locks;
+mod wait_positions;
 
 use std::path::PathBuf;
 
@@ -46,7 +47,7 @@ use self::mode::{Access, Mode};
 pub use self::prefetch::PrefetchedRange;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
-use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, TableSizes, expect_reply};
+use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, TableSizes, WaitPosition, expect_reply};
 use crate::write_set::{OwnWrite, WriteSet, WriteSummary};
 use crate::{CommandId, Origin, Row, Storage, WaitPolicy};
 
@@ -111,6 +112,8 @@ pub struct Transaction<S> {
     newest_known_lsn: Lsn,
     /// Counts the lock requests that waited for another transaction.
     lock_wait_count: u64,
+    /// `None` until `enable_wait_positions`.
+    wait_positions: Option<Vec<WaitPosition>>,
     mode: Mode,
     cache_miss_count: u32,
     /// A waiter that declines a hand-over stops the row's whole chain.
@@ -158,6 +161,7 @@ impl<S: Storage> Transaction<S> {
             closed_shared_scans: Vec::new(),
             newest_known_lsn: Lsn::ZERO,
             lock_wait_count: 0,
+            wait_positions: None,
             mode: Mode::Pessimistic,
             cache_miss_count: 0,
             hand_over_backoffs: TableBackoffs::default(),

@@ -113,7 +113,10 @@ impl<S: Storage> Transaction<S> {
         let request = build_request(self);
         match self.take_first_reply(&request) {
             Some(reply) => reply,
-            None => self.storage.execute(request).await,
+            None => {
+                let reply = self.storage.execute(request).await;
+                self.detach_wait_positions(reply)
+            }
         }
     }
 

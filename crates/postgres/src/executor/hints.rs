@@ -173,9 +173,10 @@ unsafe fn set_lock_hints(root: *mut PlanState, can_lock_ahead: bool) {
     let is_mode_known = (*root).type_ != NodeTag::T_ModifyTableState
         || mode.to_lock_only() != LockMode::ForNoKeyUpdate
         || !super::assigns_key_column(&*root.cast());
-    let may_wait_before_write = scan::may_expression_wait((*(*node).ps.plan).targetlist.cast(), std::ptr::null_mut());
-    let scan_mode = if may_wait_before_write { mode.to_lock_only() } else { mode };
-    slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest && is_mode_known).then_some(scan_mode);
+    // The locks and effects of a volatile function in the scan's output must precede this lock.
+    let has_earlier_effects = scan::may_expression_wait((*(*node).ps.plan).targetlist.cast(), std::ptr::null_mut());
+    slot.hints.lock_mode =
+        ((*node).ps.qual.is_null() && reads_newest && is_mode_known && !has_earlier_effects).then_some(mode);
     if reads_newest && mode == LockMode::NoKeyUpdate && (*root).type_ == NodeTag::T_ModifyTableState {
         slot.hints.update = crate::table::KeyedUpdate::create(root.cast());
     }

@@ -1,13 +1,11 @@
-//! Executor hooks. They number snapshots, tell scans what their plan needs, and check buffered inserts before anything
+//! Executor hooks. They register snapshots, tell scans what their plan needs, and check buffered inserts before anything
 //! could show that a duplicate was accepted.
 
 mod hints;
-mod late_reads;
 mod notices;
 mod past_position;
 mod result_rows;
 mod reuse;
-mod rules;
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int};
@@ -18,13 +16,13 @@ use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 use waterline_client::LockMode;
 
-pub use self::late_reads::{WaitKind, prepare_wait};
 pub use self::notices::prepare_notice;
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
 use crate::settings::ReadLsnScope;
-use crate::{ctid, ddl, ffi, handle, parallel, pool, sequence, snapshot, speculation, table, transaction};
+use crate::waits::table_waits::{self, SnapshotScope};
+use crate::{barrier, ctid, ddl, ffi, handle, parallel, pool, sequence, snapshot, speculation, table, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -42,7 +40,6 @@ pub unsafe fn install_hooks() {
     NEXT_FINISH_HOOK.set((&raw mut pg_sys::ExecutorFinish_hook).replace(Some(finish_query)));
     NEXT_END_HOOK.set((&raw mut pg_sys::ExecutorEnd_hook).replace(Some(end_query)));
     NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
-    late_reads::install_hooks();
     reuse::install_hooks();
     notices::install_plugin();
 }
@@ -112,13 +109,19 @@ struct StatementScope {
     outer_kind: StatementKind,
     outer_depth: u32,
     _locked_row: table::LockedRowScope,
+    _snapshot: Option<SnapshotScope>,
 }
 
 impl StatementScope {
-    fn enter(kind: StatementKind) -> Self {
+    unsafe fn enter(kind: StatementKind) -> Self {
         sequence::forget_cluster_state();
         let outer_depth = QUERY_DEPTH.replace(QUERY_DEPTH.get() + u32::from(kind != StatementKind::Utility));
-        Self { outer_kind: STATEMENT_KIND.replace(kind), outer_depth, _locked_row: table::LockedRowScope::enter() }
+        Self {
+            outer_kind: STATEMENT_KIND.replace(kind),
+            outer_depth,
+            _locked_row: table::LockedRowScope::enter(),
+            _snapshot: (kind != StatementKind::Utility).then(|| SnapshotScope::enter()),
+        }
     }
 }
 
@@ -205,7 +208,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     if QUERY_DEPTH.get() == 0 {
         snapshot::align_query_snapshot(&*query);
     }
-    snapshot::register_query((*query).snapshot, is_cursor || rules::needs_position(&*(*query).plannedstmt));
+    snapshot::register_query((*query).snapshot, is_cursor);
     speculation::check_result_relations((*query).estate);
     if !may_reuse {
         hints::annotate_plan(query, flags, is_cursor);
@@ -227,7 +230,6 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
     // A suspended portal resumes without `start_query`.
     pool::interrupts::check_statement_start(std::ptr::null());
     ddl::locks::advisory::record_query();
-    let _running_query = late_reads::RunningQuery::enter(query);
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), query, || {
         past_position::run_query(query, || {
@@ -241,12 +243,24 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
 
 #[pg_guard]
 unsafe extern "C-unwind" fn finish_query(query: *mut QueryDesc) {
-    // Triggers take their own snapshots.
-    let _running_query = (*(*query).plannedstmt).hasModifyingCTE.then(|| late_reads::RunningQuery::enter(query));
     run_statement_step(StatementKind::Query, query, || match NEXT_FINISH_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query)),
         None => pg_sys::standard_ExecutorFinish(query),
     });
+}
+
+/// Returns a scope if `statement` reads at a snapshot from before its table locks. DDL reads after its locks instead, but it
+/// also waits on other nodes, where the snapshots of the enclosing statements would get no position.
+unsafe fn prepare_utility_waits(statement: *mut pg_sys::Node) -> Option<SnapshotScope> {
+    use pg_sys::NodeTag::{T_CallStmt, T_CopyStmt, T_DoStmt, T_ExecuteStmt, T_LockStmt, T_TruncateStmt};
+    let tag = (*statement).type_;
+    if table_waits::has_snapshots()
+        && (matches!(tag, T_LockStmt | T_TruncateStmt)
+            || pg_sys::GetCommandLogLevel(statement) == pg_sys::LogStmtLevel::LOGSTMT_DDL)
+    {
+        barrier::prepare_wait();
+    }
+    matches!(tag, T_CallStmt | T_CopyStmt | T_DoStmt | T_ExecuteStmt).then(|| SnapshotScope::enter())
 }
 
 #[pg_guard]
@@ -295,11 +309,11 @@ unsafe extern "C-unwind" fn run_utility(
         }
         _ => {}
     }
-    // A statement that has a snapshot has fixed that of the transaction, even if it reads nothing. In an aborted
-    // transaction the failed statement's snapshot is still active.
-    if snapshot::uses_transaction_snapshot() && pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {
+    // In an aborted transaction the failed statement's snapshot is still active.
+    if pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {
         snapshot::register_query(pg_sys::GetActiveSnapshot(), false);
     }
+    let _snapshot = prepare_utility_waits((*statement).utilityStmt);
     let _suspension = past_position::suspend_for_validation((*statement).utilityStmt);
     run_statement_step(StatementKind::Utility, std::ptr::null(), || {
         if !sequence::run_copy(statement, text, environment, completion) {

@@ -14,7 +14,7 @@ use waterline_types::TableId;
 
 use super::layout::{IndexKind, IndexLayout};
 use super::violation;
-use crate::executor::{self, StatementKind, WaitKind};
+use crate::executor::{self, StatementKind};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
 use crate::{ffi, handle, table, transaction};
@@ -71,7 +71,6 @@ fn get_locked_table(table: TableId, index: &IndexLayout) -> TableId {
 
 /// Returns the key and the newest version of a row that has `key` in `index`, or the key of an earlier arbiter index.
 pub unsafe fn find_conflict(layout: &TableLayout, index: &Rc<IndexLayout>, key: Bytes) -> Option<(Bytes, Row)> {
-    executor::prepare_wait(WaitKind::RowLock);
     let (table, search) = (layout.id, SEARCH.take().filter(Search::is_current));
     // One request then takes the lock that the statement needs in either case.
     if search.is_none()

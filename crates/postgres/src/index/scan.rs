@@ -15,10 +15,10 @@ use waterline_types::ColumnMask;
 
 use super::layout::{IndexKind, IndexLayout};
 use super::{bounds, conflicts};
-use crate::executor::{self, WaitKind};
 use crate::relation::{self, TableLayout};
 use crate::scan::{Probes, SlotScan, StateBox};
-use crate::{ffi, handle, slot, table, transaction};
+use crate::waits::epochs;
+use crate::{executor, ffi, handle, slot, table, transaction};
 
 /// The table's side of an index scan.
 #[repr(C)]
@@ -160,7 +160,6 @@ pub(super) unsafe fn lock_row_by_key(
         return Some(true);
     }
     let mode = hints.lock_mode?;
-    executor::prepare_wait(WaitKind::RowLock);
     // The newest version stands for a snapshot that is taken with the lock, which one in use cannot be.
     if crate::snapshot::has_position(snapshot) || table::has_own_write_since(layout.id, key, (*snapshot).curcid) {
         return None;
@@ -179,8 +178,14 @@ pub(super) unsafe fn lock_row_by_key(
         return None;
     }
     store_locked_row(layout, key, &row, slot);
-    if matches!(row.origin, Origin::Committed(_)) {
+    if let Origin::Committed(lsn) = row.origin {
         table::record_scan_lock((*slot).tts_tid, mode);
+        // PostgreSQL computes the scan's output before it waits, and again only if the row has changed. So the snapshots of
+        // that computation precede the wait, until the executor requests the lock itself.
+        let epoch = epochs::get_epoch(snapshot);
+        if epochs::find_position(epoch).is_some_and(|position| lsn <= position.lsn) {
+            epochs::stamp_new_snapshots(epoch);
+        }
     }
     Some(true)
 }

@@ -13,7 +13,9 @@ use waterline_client::sessions::{DatabaseCounters, SessionInfo, SessionRequest, 
 use super::login_catalog::POSTGRES_EPOCH_MICROSECONDS;
 use super::pids::{get_pid_argument, to_inet};
 use super::{gateway, replace_functions};
+use crate::ffi;
 use crate::local::BackendLocal;
+use crate::waits::table_waits::is_wait_listed;
 
 const READ_ALL_STATS_ROLE: u32 = 3375;
 
@@ -120,6 +122,9 @@ unsafe extern "C-unwind" fn list_activity(call: FunctionCallInfo) -> Datum {
     let mut backend_rows = HashMap::default();
     for mut row in take_rows(call) {
         let pid = row[column::PID].expect("a process has an id").value() as i32;
+        if is_table_lock_wait(&row) && !is_wait_listed(pid) {
+            (row[column::WAIT_EVENT_TYPE], row[column::WAIT_EVENT]) = (None, None);
+        }
         if let Some(&number) = snapshot.session_numbers.get(&pid) {
             backend_rows.insert((pid, number), row);
         } else if is_selected(pid) {
@@ -132,6 +137,14 @@ unsafe extern "C-unwind" fn list_activity(call: FunctionCallInfo) -> Datum {
         put_row(call, &build_session_row(session, backend_row));
     }
     Datum::null()
+}
+
+unsafe fn is_table_lock_wait(row: &Row) -> bool {
+    let get_text = |index: usize| row[index].map(|text| ffi::get_varlena_bytes(text));
+    matches!(
+        (get_text(column::WAIT_EVENT_TYPE), get_text(column::WAIT_EVENT)),
+        (Some(b"Lock"), Some(b"relation" | b"object"))
+    )
 }
 
 unsafe fn build_session_row(session: &SessionInfo, backend_row: Option<Row>) -> Row {

@@ -12,9 +12,12 @@ use super::{gateway, replace_functions};
 use crate::builtin::get_builtin_oid;
 use crate::ffi::call_guarded;
 use crate::waits::list_blocking_pids;
+use crate::waits::table_waits::is_wait_listed;
 
 /// The column `pid` of `pg_lock_status`.
 const LOCK_PID_INDEX: usize = 11;
+/// The column `granted` of `pg_lock_status`.
+const LOCK_GRANTED_INDEX: usize = 13;
 
 unsafe extern "C-unwind" {
     fn GetSafeSnapshotBlockingPids(pid: i32, output: *mut i32, max_count: i32) -> i32;
@@ -105,7 +108,9 @@ unsafe extern "C-unwind" fn list_locks(call: FunctionCallInfo) -> Datum {
     for row in rows {
         let mut tuple = pg_sys::HeapTupleData { t_data: row.cast_mut_ptr(), ..Default::default() };
         pg_sys::heap_deform_tuple(&mut tuple, (*result).setDesc, values.as_mut_ptr(), nulls.as_mut_ptr());
-        if let Some(pid) = pids.to_visible_pid(values[LOCK_PID_INDEX].value() as i32) {
+        let pid = values[LOCK_PID_INDEX].value() as i32;
+        let is_listed = values[LOCK_GRANTED_INDEX].value() != 0 || is_wait_listed(pid);
+        if let Some(pid) = pids.to_visible_pid(pid).filter(|_| is_listed) {
             values[LOCK_PID_INDEX] = pid.into();
             pg_sys::tuplestore_putvalues((*result).setResult, (*result).setDesc, values.as_ptr(), nulls.as_ptr());
         }

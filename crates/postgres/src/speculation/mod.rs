@@ -27,11 +27,13 @@ pub use self::side_effects::{check_result_relations, is_stateless_function, prep
 use crate::error::Report;
 use crate::local::BackendLocal;
 use crate::pool::{self, output};
+use crate::waits::table_waits;
 use crate::{ddl, ffi, settings, snapshot, transaction};
 
 /// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
 const MAX_CHANGED_ROWS: f64 = 16.0;
 const SERIALIZATION_FAILURE: &[u8] = b"40001";
+const QUERY_CANCELED: &[u8] = b"57014";
 const LOCK_NOT_AVAILABLE: &[u8] = b"55P03";
 /// The C function that reports the errors of PL/pgSQL's RAISE.
 pub const RAISE_ROUTINE: &[u8] = b"exec_stmt_raise";
@@ -152,6 +154,11 @@ unsafe fn begin_speculation(statement: &pg_sys::PlannedStmt, attempt: Attempt) {
     }
 }
 
+/// Makes the speculating batch run again, without speculating.
+pub fn discard_attempt() {
+    MODE.set(Mode::Discarded { next_attempt: Attempt::Final });
+}
+
 /// Raises an error that `WHEN OTHERS` does not catch if the batch must run again.
 #[inline]
 pub fn check_not_discarded() {
@@ -188,8 +195,11 @@ pub fn try_validate() -> bool {
 }
 
 /// These errors end a wait or the session, and say nothing about the rows that were read, unless RAISE chose `sqlstate`.
+/// If the wait reporter's cancellation coincides with a client's or with `statement_timeout`, the gateway reports that.
 fn is_final_error(sqlstate: &[u8], routine: &[u8]) -> bool {
-    matches!(sqlstate, LOCK_NOT_AVAILABLE | [b'5', b'7' | b'8', ..]) && routine != RAISE_ROUTINE
+    matches!(sqlstate, LOCK_NOT_AVAILABLE | [b'5', b'7' | b'8', ..])
+        && routine != RAISE_ROUTINE
+        && !(sqlstate == QUERY_CANCELED && table_waits::was_canceled())
 }
 
 /// Must run before an error is sent. Returns whether the output since `mark_valid_output` must be dropped.

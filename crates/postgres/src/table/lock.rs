@@ -16,6 +16,7 @@ use crate::handle::{self, Handle};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
 use crate::transaction::{self, StorageTransaction};
+use crate::waits::epochs;
 use crate::{ddl, ffi, sequence, settings, snapshot, speculation};
 
 /// The last version that a scan locked as it read it. The executor's own request for that lock comes next, if at all.
@@ -70,6 +71,7 @@ unsafe fn request_lock(
     request: impl AsyncFnOnce(&mut StorageTransaction, WaitPolicy) -> Result<Option<Row>>,
 ) -> Option<Option<Row>> {
     snapshot::check_writable();
+    epochs::resume_current_epoch();
     // The timeout of an insert check must not pass for a conflict on the requested key.
     if policy == WaitPolicy::NoWait && transaction::can_checks_time_out() {
         transaction::check_inserts();
@@ -107,11 +109,7 @@ pub unsafe fn lock_key(table: TableId, key: &Bytes, mode: LockMode, requires_row
 /// Locks the row that has `key`, if any. Returns `None` if another transaction is inserting or deleting it, because
 /// then the newest version may not descend from the one in the statement's snapshot.
 pub unsafe fn lock_stable_row(table: TableId, key: &Bytes, mode: LockMode) -> Option<Option<Row>> {
-    let row = try_lock_key(table, key, mode, WaitPolicy::WhileKeyIsStable(settings::get_lock_timeout()), true);
-    if row.is_none() {
-        snapshot::assign_wait_position();
-    }
-    row
+    try_lock_key(table, key, mode, WaitPolicy::WhileKeyIsStable(settings::get_lock_timeout()), true)
 }
 
 /// Locks a key unless that has to wait, and returns whether it did.
@@ -169,6 +167,7 @@ pub unsafe fn lock_version(
     is_waiting: bool,
     command: CommandId,
 ) -> Outcome {
+    epochs::resume_current_epoch();
     if let Origin::Committed(lsn) = row.origin
         && transaction::with(|transaction| transaction.get_locked_lsn(layout.id, &row.key, mode)) == Some(lsn)
     {
@@ -338,6 +337,7 @@ pub unsafe extern "C-unwind" fn lock_row(
     flags: u8,
     failure: *mut TM_FailureData,
 ) -> TM_Result::Type {
+    epochs::resume_current_epoch();
     let (layout, mode) = (relation::get_layout(table), convert_mode(mode).to_lock_only());
     let mut row = handle::get_handle(*identifier);
     let lock = |row: &Handle| lock_version(&layout, row, mode, wait_policy == LockWaitPolicy::LockWaitBlock, command);

@@ -17,7 +17,6 @@ use super::foreign_keys::{RowEvent, record_event};
 use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
 use super::{fetch, increments, is_new_storage, row_id};
-use crate::executor::{self, WaitKind};
 use crate::ffi::{self, Datums};
 use crate::handle::{self, Handle};
 use crate::index::{self, IndexKind, IndexLayout};
@@ -135,7 +134,6 @@ unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: 
     let layout = relation::get_layout(table);
     snapshot::check_writable();
     crate::ddl::check_relation_lock(table, pg_sys::RowExclusiveLock);
-    executor::prepare_wait(WaitKind::InsertCheck);
     for &slot in slots {
         with_encoded_row(&layout, slot, |key, row| {
             let generated_key;

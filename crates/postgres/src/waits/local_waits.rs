@@ -30,10 +30,17 @@ impl LocalWait {
 
     /// Ends the wait with 40P01, as PostgreSQL's own check does, unless it has ended.
     pub unsafe fn fail(&self) {
+        self.run_while_waiting(|hash| {
+            pg_sys::RemoveFromWaitQueue(self.waiter, hash);
+            pg_sys::SetLatch(&raw mut (*self.waiter).procLatch);
+        });
+    }
+
+    /// Unless the wait has ended, calls `operation` with the hash of the lock. The wait cannot end during that call.
+    pub unsafe fn run_while_waiting(&self, operation: impl FnOnce(u32)) {
         with_partition(self.lock, pg_sys::LWLockMode::LW_EXCLUSIVE, |hash| {
             if (*self.waiter).waitLock == self.lock && (*self.waiter).waitStart.value == self.start_time {
-                pg_sys::RemoveFromWaitQueue(self.waiter, hash);
-                pg_sys::SetLatch(&raw mut (*self.waiter).procLatch);
+                operation(hash);
             }
         });
     }

@@ -3,8 +3,10 @@
 //! A backend cannot tell a lock wait from a slow request, and only marks that it has waited for long. A background
 //! process asks the page servers about such backends, so a request that does not wait costs nothing.
 
+pub mod epochs;
 mod local_waits;
 mod reporter;
+pub mod table_waits;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +27,7 @@ const LOCK_WAIT_EVENT: u32 = pg_sys::PG_WAIT_LOCK | pg_sys::LockTagType::LOCKTAG
 const REMOTE_PID: i32 = 0;
 
 pub unsafe fn initialize() {
+    table_waits::install_hooks();
     if pg_sys::IsPostmasterEnvironment {
         reporter::register();
     }
@@ -83,7 +86,8 @@ fn list_holder_pids(waits: &LockWaits, pid: i32) -> BTreeSet<i32> {
 pub unsafe fn list_blocking_pids(pid: i32) -> Vec<i32> {
     let process = pg_sys::BackendPidGetProc(pid);
     if pid < FIRST_SESSION_NUMBER && (process.is_null() || !is_waiting_for_storage(process)) {
-        return crate::ddl::locks::get_blocking_pids(pid);
+        let holder_pids = crate::ddl::locks::get_blocking_pids(pid);
+        return if table_waits::is_unlisted(process) { Vec::new() } else { holder_pids };
     }
     let waits = store::run_separately(|storage| block_on(storage.list_lock_waits()));
     Vec::from_iter(list_holder_pids(&waits, pid))

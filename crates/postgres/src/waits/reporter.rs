@@ -13,6 +13,7 @@ use waterline_client::{Participant, WaitEdge};
 use waterline_types::Result;
 
 use super::local_waits::{LocalWait, iter_processes, list_local_waits};
+use super::table_waits::PositionHolder;
 use super::{LOCK_WAIT_EVENT, get_wait_event, is_waiting_for_storage};
 use crate::ddl::peers::PEER_WAIT_EVENT;
 use crate::ddl::peers::nodes;
@@ -36,9 +37,13 @@ pub unsafe extern "C-unwind" fn waterline_run_wait_reporter(_argument: pg_sys::D
     let storage_wait_event = pg_sys::WaitEventExtensionNew(c"WaterlineStorage".as_ptr());
     get_state().storage_wait_event.store(storage_wait_event, Ordering::Relaxed);
     let (node, mut has_reported_edges) = (nodes::hash_name(&nodes::get_own_name()), false);
+    let mut position_holder = PositionHolder::default();
     loop {
         ddl::wait_for_latch(REPORT_INTERVAL);
-        let report = with_temporary_context(|| Report::collect_local_edges(node));
+        let waits = with_temporary_context(|| list_local_waits());
+        // After a failure the waits stay unlisted, and the next iteration serves them.
+        _ = position_holder.serve_waits(&waits);
+        let report = with_temporary_context(|| Report::collect_local_edges(node, waits));
         if has_reported_edges || !report.waiting_pids.is_empty() {
             // A page server forgets a report that is not renewed, so a failure only delays detection.
             has_reported_edges = try_run_separately(|storage| report.send(storage)).unwrap_or(false);
@@ -63,7 +68,7 @@ impl Report {
         self.clients.get(&pid).copied().unwrap_or(Participant::Process { node: self.node, pid })
     }
 
-    unsafe fn collect_local_edges(node: u32) -> Self {
+    unsafe fn collect_local_edges(node: u32, waits: Vec<LocalWait>) -> Self {
         let clients = get_state().peer_transactions.iter().filter_map(|entry| {
             let (node, pid) = (entry.node_name_hash.load(Ordering::SeqCst), entry.client_pid.load(Ordering::SeqCst));
             (node != 0).then(|| (entry.pid.load(Ordering::SeqCst), Participant::Process { node, pid }))
@@ -73,7 +78,6 @@ impl Report {
         let waiting_pids =
             waiting_processes.map(|process| (*process).pid).filter(|&pid| pid != pg_sys::MyProcPid).collect();
         let mut report = Self { node, clients: clients.collect(), waiting_pids, local_waits: Vec::new() };
-        let waits = list_local_waits();
         let yielded_pids = report.fail_yielding_requests(&waits);
         for wait in waits.into_iter().filter(|wait| !yielded_pids.contains(&(*wait.waiter).pid)) {
             let pid = (*wait.waiter).pid;

@@ -12,17 +12,18 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use pgrx::pg_guard;
+use pgrx::pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
 use waterline_types::{Error, ErrorKind, Result, ShardId, ShardSet, TableId};
 
 use super::fence::{LockKind, get_wait_policy};
+use crate::barrier;
 use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::ddl::catalog::store::{self, Storage};
 use crate::ddl::publish::capture;
 use crate::error::{OrRaise, Report};
-use crate::executor::{self, WaitKind};
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 use crate::pool::interrupts::with_statement_timeout;
@@ -171,11 +172,25 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
             Err(error) => Err(error),
         }
     } else {
-        executor::prepare_wait(WaitKind::FunctionCall);
-        let result = call_guarded!(original(call));
-        let release_local_lock =
-            |_: &_| _ = pg_sys::LockRelease(&lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
-        lock.acquire_in_storage(get_wait_policy()).inspect_err(release_local_lock).map(|()| result)
+        let (tag, mode, is_session_lock) = (lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
+        let has_waited = pg_sys::LockAcquire(&tag, mode, is_session_lock, true) == LOCKACQUIRE_NOT_AVAIL;
+        if has_waited {
+            barrier::prepare_wait();
+            call_guarded!(original(call));
+        }
+        let release_local_lock = || _ = pg_sys::LockRelease(&tag, mode, is_session_lock);
+        let result = match lock.acquire_in_storage(if has_waited { get_wait_policy() } else { WaitPolicy::NoWait }) {
+            Err(error) if error.kind == ErrorKind::LockNotAvailable && !has_waited => {
+                // An error of the barrier must not leave a session lock behind.
+                if let Err(error) = std::panic::catch_unwind(|| barrier::prepare_wait()) {
+                    release_local_lock();
+                    std::panic::resume_unwind(error);
+                }
+                lock.acquire_in_storage(get_wait_policy())
+            }
+            result => result,
+        };
+        result.inspect_err(|_| release_local_lock()).map(|()| Datum::null())
     };
     let result = match result {
         Ok(result) if !is_try || result.value() != 0 => result,
