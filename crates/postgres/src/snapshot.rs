@@ -358,6 +358,23 @@ pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapsh
     resolved
 }
 
+/// Raises 40001 if `snapshot` has two versions of a key that `node` reads, unless that scans the target of a change. PostgreSQL
+/// changes only the own version of such a key.
+#[inline]
+pub unsafe fn check_single_versions(
+    node: *mut pg_sys::ScanState,
+    table: TableId,
+    snapshot: Snapshot,
+    reads_any: impl FnOnce(&[Bytes]) -> bool,
+) {
+    let Some(node) = node.as_ref() else { return };
+    let index = (*node.ps.plan.cast::<pg_sys::Scan>()).scanrelid as usize - 1;
+    let entry = (*(*(*node.ps.state).es_range_table).elements.add(index)).ptr_value.cast::<pg_sys::RangeTblEntry>();
+    if (*entry).rellockmode != pg_sys::RowExclusiveLock as i32 {
+        transaction::with(|transaction| block_on(transaction.check_single_versions(table, snapshot, reads_any)));
+    }
+}
+
 /// Returns the position of the session's queries, if it is already fixed.
 pub fn get_fixed_lsn() -> Option<Lsn> {
     settings::get_read_lsn().or(POSITIONS.borrow().transaction_lsn)

@@ -196,6 +196,7 @@ impl<S: Storage> Transaction<S> {
         self.row_lock_count = 0;
         self.repeatable_insert_lsn = None;
         self.replaced_versions = Default::default();
+        self.hidden_keys.clear();
         self.unique_indexes.clear();
         self.prefetched_range = None;
         self.first_reply = None;

@@ -10,6 +10,7 @@ mod commit;
 mod deferred_checks;
 mod exclusive_locks;
 mod first_read;
+mod hidden_versions;
 mod increments;
 mod lock_marks;
 mod lock_queries;
@@ -99,6 +100,8 @@ pub struct Transaction<S> {
     /// See `detect_reinserted_keys`.
     repeatable_insert_lsn: Option<Lsn>,
     replaced_versions: replaced_versions::ReplacedVersions,
+    /// A cache.
+    hidden_keys: HashMap<TableId, hidden_versions::HiddenKeys>,
     /// Ascending by id.
     unique_indexes: Vec<replaced_versions::UniqueIndex>,
     new_tables: HashSet<TableId>,
@@ -150,6 +153,7 @@ impl<S: Storage> Transaction<S> {
             row_lock_count: 0,
             repeatable_insert_lsn: None,
             replaced_versions: Default::default(),
+            hidden_keys: HashMap::default(),
             unique_indexes: Vec::new(),
             new_tables: HashSet::default(),
             catalog_changes: Vec::new(),

@@ -30,7 +30,7 @@ impl ReplacedVersions {
     }
 }
 
-/// A unique secondary index into which the transaction inserts.
+/// A primary key or a unique secondary index into which the transaction inserts.
 pub(super) struct UniqueIndex {
     id: TableId,
     table: TableId,
@@ -40,6 +40,7 @@ pub(super) struct UniqueIndex {
 
 impl<S: Storage> Transaction<S> {
     /// Must precede each `insert` into the unique index `id` of `table`. The row of an entry is the key of its table row.
+    /// For a primary key, `id` is `table`.
     #[inline]
     pub fn declare_index_insert(&mut self, id: TableId, table: TableId, command: CommandId) {
         match self.unique_indexes.binary_search_by_key(&id, |index| index.id) {
@@ -55,7 +56,7 @@ impl<S: Storage> Transaction<S> {
 
     /// Returns the value of `LockRequest::indexed_tables` for the pending checks.
     pub(super) fn list_indexed_tables(&self) -> Vec<(TableId, TableId)> {
-        let indexes = self.unique_indexes.iter().filter(|_| self.has_pending_checks());
+        let indexes = self.unique_indexes.iter().filter(|index| index.id != index.table && self.has_pending_checks());
         indexes.map(|index| (index.id, index.table)).collect()
     }
 

@@ -174,6 +174,10 @@ impl SlotScan {
         if let Some(index) = &self.index {
             snapshot::check_existence(relation::open_relation(index.oid).as_ptr(), reader.snapshot.lsn);
         }
+        snapshot::check_single_versions(hints.node, self.layout.id, reader.snapshot, |hidden_keys| {
+            self.index.is_some()
+                || hidden_keys.iter().any(|key| reader.get_keys().ranges.iter().any(|range| range.contains(key)))
+        });
         // Reads that must be validated are not made on a guess.
         if let Some((probes, index)) = self.probes.filter(|_| !hints.join.is_null() && direction == Direction::Forward)
             && pg_sys::XactIsoLevel != pg_sys::XACT_SERIALIZABLE as i32

@@ -119,6 +119,10 @@ unsafe fn insert_keyed_row(layout: &TableLayout, key: &[u8], row: &[u8], command
     if HAS_DELETED_ROWS.get() && lock::has_own_write_since(layout.id, key, 0) && !is_new_storage(layout.id) {
         moves::record_reinsertion(layout.id, key, command);
     }
+    transaction::with(|transaction| {
+        transaction.declare_index_insert(layout.id, layout.id, command);
+        Ok(())
+    });
     index::insert_unique_key(layout.id, key, row, command);
 }
 
