@@ -30,6 +30,10 @@ The first build stored 11 instead of 10 for `UPDATE ... SET amount = get_volatil
 computation of the new row, whereas PostgreSQL computes it first, and again only if the row has changed. The guess had hidden that. Now a volatile function
 in the scan's output disables the lock by key. For one that a stable function calls, the computation keeps the epoch from before the wait if the row is unchanged.
 
+Without the guess, an UPDATE that calls a stable function can wait in the gateway and run again, which would reopen
+[queued_update_takes_late_snapshot](bug-queued_update_takes_late_snapshot.md). So a stalled queue gives its waiters a position too. Applying that at once would turn
+every waiting increment into an exclusive lock, so the next attempt speculates until its first statement reads at its snapshot.
+
 ## Cost
 
 - No request for an uncontended lock or insert: `tests/test_request_counts.py` is unchanged. A statement with a user's function no longer requests a position that it does not use.

@@ -67,6 +67,10 @@ def test_builtin_function_control(cluster: Cluster) -> None:
     ],
     ids=["with", "do", "implicit_block"],
 )
-@pytest.mark.xfail(reason="known issue", strict=False)
+@pytest.mark.xfail(
+    strict=True,
+    reason="other: A WITH clause, a DO block or a message of several statements that updates a hot row fails "
+    "with 40001 once such waiters hold three quarters of max_backends.",
+)
 def test_other_statement_outside_a_block(cluster: Cluster, statement: str) -> None:
     assert count_errors(cluster, statement) == {}

@@ -11,20 +11,22 @@ from harness.stock_postgres import run_stock_postgres
 
 SCHEMA = """DROP SCHEMA public CASCADE; CREATE SCHEMA public;
     CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 1000);
-    CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 10)"""
+    CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 10);
+    CREATE FUNCTION get_price() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+        RETURN (SELECT amount FROM prices WHERE id = 1); END $$"""
 CHARGE = b"""UPDATE accounts SET balance = balance - amount FROM prices
     WHERE accounts.id = 1 AND prices.id = 1 AND balance > 0 RETURNING amount"""
 ARRIVAL_SECONDS = 3
 
 
-def check_prices(url: str, client_count: int) -> None:
+def check_prices(url: str, client_count: int, statement: bytes = CHARGE) -> None:
     with ExitStack() as stack, psycopg.connect(url, autocommit=True) as holder:
         holder.execute(SCHEMA)
         waiters = [stack.enter_context(psycopg.connect(url, autocommit=True)).pgconn for _ in range(client_count)]
         with holder.transaction():
             holder.execute("UPDATE accounts SET balance = 2000")
             for waiter in waiters:
-                waiter.send_query(CHARGE)
+                waiter.send_query(statement)
             time.sleep(ARRIVAL_SECONDS)
             holder.execute("UPDATE prices SET amount = 20")
         assert Counter(map(receive_outcome, waiters)) == {b"10": client_count}
@@ -32,6 +34,11 @@ def check_prices(url: str, client_count: int) -> None:
 
 def test_more_waiters_than_row_tickets(shared_cluster) -> None:
     check_prices(shared_cluster.get_postgres_url(), 12)
+
+
+def test_stable_function_after_a_wait_in_the_gateway(shared_cluster) -> None:
+    statement = b"UPDATE accounts SET balance = balance - get_price() WHERE id = 1 RETURNING get_price()"
+    check_prices(shared_cluster.get_postgres_url(), 30, statement)
 
 
 def test_eight_waiters_control(shared_cluster) -> None:

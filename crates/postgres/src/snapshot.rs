@@ -19,6 +19,7 @@ use crate::error::Report;
 use crate::local::BackendLocal;
 use crate::transaction::StorageTransaction;
 use crate::waits::epochs::{self, Epoch};
+use crate::waits::queue_waits;
 use crate::{ddl, ffi, lock_releases, parallel, relation, settings, speculation, transaction};
 
 /// The snapshots of one client message share a read position, since no commit that the client has heard of can be
@@ -262,6 +263,10 @@ unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
         return get_current_lsn();
     }
     let Some(epoch) = get_statement_epoch(snapshot) else { return get_transaction_lsn(snapshot) };
+    if let Some(lsn) = queue_waits::find_deferred_position(epoch) {
+        end_speculation();
+        return lsn;
+    }
     match epochs::find_position(epoch) {
         Some(position) if position.is_used => position.lsn,
         // This runs the pending checks, which may wait, and applies the schema of any wait's position.
@@ -324,7 +329,8 @@ pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
         return;
     }
     epochs::locate_static_snapshots();
-    if get_statement_epoch(snapshot).is_none() || is_cursor {
+    let epoch = get_statement_epoch(snapshot).inspect(|&epoch| queue_waits::begin_statement(epoch));
+    if epoch.is_none() || is_cursor {
         get_snapshot_lsn(snapshot);
     }
 }

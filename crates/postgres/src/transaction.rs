@@ -293,8 +293,7 @@ unsafe fn end_transaction() {
     table::clear_wide_values();
     table::deleted_versions::clear_versions();
     snapshot::end_transaction();
-    epochs::end_transaction();
-    table_waits::end_transaction();
+    crate::waits::end_transaction();
     crate::sequence::clear_old_values();
     crate::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);

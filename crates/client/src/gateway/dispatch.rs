@@ -51,6 +51,8 @@ pub struct Dispatch {
     /// Covers the session's commits and insert checks.
     pub known_lsn: Lsn,
     pub position: Option<PrefetchedPosition>,
+    /// A position from the batch's first long wait in the gateway for a row.
+    pub wait_lsn: Option<Lsn>,
     /// `None` if the backend is inside a transaction.
     pub session: Option<SessionState>,
     /// The named statements that `input` refers to.

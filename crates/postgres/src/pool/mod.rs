@@ -473,6 +473,7 @@ unsafe fn begin_batch(dispatch: Dispatch) {
     }
     transaction::observe_lsn(dispatch.known_lsn);
     snapshot::set_prefetched_position(dispatch.position);
+    crate::waits::queue_waits::set_position(dispatch.wait_lsn);
     let attempt = if IS_PINNED.get() { Attempt::Final } else { dispatch.attempt };
     speculation::begin_batch(attempt, dispatch.unused_sequence_values);
     refusal::set_refusing(dispatch.is_refused);

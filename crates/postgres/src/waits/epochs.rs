@@ -176,6 +176,11 @@ pub fn record_check(check_number: u64) {
     epochs.set_current(epochs.current + 1);
 }
 
+pub fn begin_next_epoch() {
+    let epochs = &mut *EPOCHS.borrow_mut();
+    epochs.set_current(epochs.current + 1);
+}
+
 pub fn end_transaction() {
     let mut epochs = EPOCHS.borrow_mut();
     epochs.positions.clear();

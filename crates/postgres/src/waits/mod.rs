@@ -5,6 +5,7 @@
 
 pub mod epochs;
 mod local_waits;
+pub mod queue_waits;
 mod reporter;
 pub mod table_waits;
 
@@ -31,6 +32,12 @@ pub unsafe fn initialize() {
     if pg_sys::IsPostmasterEnvironment {
         reporter::register();
     }
+}
+
+pub fn end_transaction() {
+    epochs::end_transaction();
+    queue_waits::set_position(None);
+    table_waits::end_transaction();
 }
 
 pub fn set_storage_wait(is_waiting: bool) {
