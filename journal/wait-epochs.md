@@ -40,3 +40,8 @@ every waiting increment into an exclusive lock, so the next attempt speculates u
 - A listed row wait costs the gateway one request for a position, and a share of one listing each 50 ms.
 - A held advisory lock costs a position, and one more lock request if its holder is on another node. `pg_sleep` and DDL inside a function cost a position.
 - A table lock's wait inside a statement shows up to 0.1 s later, or 0.3 s in a speculation, whose `lock_timeout` also starts again.
+
+## Barriers
+
+The extension's calls that ran insert checks or validated a speculation now go through `barrier::prepare_side_effect`. It takes the kind of effect, because
+doing both everywhere would cost requests: a trigger's call would end its speculation, and a clock function would run the checks that the commit carries for free.

@@ -1,8 +1,16 @@
-//! The barriers at which a statement completes the work that it has deferred.
+//! The two barriers at which a statement completes the work that it has deferred.
 //!
-//! **Invariant.** No snapshot includes a commit that follows an observable wait of its statement. `prepare_wait` must
-//! precede each wait, except those that get their position while they last: for the row locks and insert checks of the
-//! storage transaction, and for PostgreSQL's table locks (`waits::table_waits`).
+//! A statement defers the duplicate checks of its inserts, the validation of its speculation and the request for its position.
+//!
+//! **Invariant.** Nobody can observe that deferral:
+//!
+//! - No side effect follows an insert that PostgreSQL would have rejected or blocked, and none that cannot be repeated happens
+//!   in an attempt that may be discarded. `prepare_side_effect` must precede each.
+//! - No snapshot includes a commit that follows an observable wait of its statement. `prepare_wait` must precede each wait,
+//!   except those that get their position while they last: for the row locks and insert checks of the storage transaction,
+//!   for table locks (`waits::table_waits`), and in the gateway (`waits::queue_waits`).
+//!
+//! Storage requests need no barrier, because `Transaction::prepare_access` orders them itself.
 
 use std::cell::Cell;
 
@@ -21,16 +29,30 @@ pub fn install_hooks() {
     ORIGINAL_SLEEP.set(Some(replace_function(pg_sys::F_PG_SLEEP, c"pg_sleep", call_sleep).or_raise()));
 }
 
-/// Validates the speculation and runs the pending insert checks, or raises the error of either.
-#[inline]
-pub fn prepare_side_effect() {
-    speculation::validate();
-    transaction::check_inserts();
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SideEffect {
+    /// Must follow the checks of earlier inserts, as a trigger's call or an error does. Another attempt may repeat it.
+    Ordered,
+    /// Rules out another attempt, and may precede those checks. It thereby saves their request.
+    Unrepeatable,
+    /// Both ordered and unrepeatable. This is always correct.
+    Permanent,
 }
 
-/// Like `prepare_side_effect`, and raises the wait epoch: the snapshots taken so far read at the current position.
+/// Validates the speculation and runs the pending insert checks, as far as `effect` requires, or raises the error of either.
+#[inline]
+pub fn prepare_side_effect(effect: SideEffect) {
+    if effect != SideEffect::Ordered {
+        speculation::validate();
+    }
+    if effect != SideEffect::Unrepeatable {
+        transaction::check_inserts();
+    }
+}
+
+/// Prepares a permanent side effect, and raises the wait epoch: the snapshots taken so far read at the current position.
 pub unsafe fn prepare_wait() {
-    prepare_side_effect();
+    prepare_side_effect(SideEffect::Permanent);
     if snapshot::defers_positions() {
         epochs::record_wait(snapshot::get_current_lsn());
     }

@@ -14,6 +14,7 @@ use waterline_client::request::FirstRead;
 use waterline_client::{ReadPosition, Snapshot};
 use waterline_types::{ColumnMask, Lsn, Result, TableId};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::ddl::catalog::FIRST_USER_OID;
 use crate::error::Report;
 use crate::local::BackendLocal;
@@ -223,7 +224,7 @@ unsafe fn set_transaction_lsn(lsn: Lsn) -> Lsn {
 
 /// Validates the speculation, if any, and moves its snapshots to the validated position.
 fn end_speculation() {
-    speculation::validate();
+    prepare_side_effect(SideEffect::Unrepeatable);
     let validated_lsn = transaction::with_active(|transaction| transaction.take_validated_lsn()).unwrap_or_default();
     epochs::raise_positions(validated_lsn);
 }

@@ -225,7 +225,7 @@ pub fn can_checks_time_out() -> bool {
     with_active(|transaction| transaction.can_checks_time_out()) == Some(true)
 }
 
-/// Verifies the keys that were inserted without waiting, and raises the first duplicate.
+/// Verifies the keys that were inserted without waiting, and raises the first duplicate. Other modules use `barrier`.
 pub fn check_inserts() {
     if with_active(|transaction| transaction.has_pending_checks()) == Some(true) {
         with(|transaction| block_on(transaction.check_inserts()));

@@ -7,9 +7,10 @@ use pgrx::pg_sys::{self, NodeTag, PlanState, QueryDesc};
 use waterline_client::LockMode;
 use waterline_types::ColumnMask;
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::scan::RowLocking;
 use crate::slot::{self, ScanHints};
-use crate::{ctid, ffi, relation, scan, snapshot, speculation};
+use crate::{ctid, ffi, relation, scan, snapshot};
 
 /// A scan that is expected to return more rows than this is treated as reading its whole range.
 const MAX_EXPECTED_ROWS: f64 = 10_000.0;
@@ -122,7 +123,7 @@ unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
             return;
         }
         NodeTag::T_LimitState => context.row_limit = (*state.plan).plan_rows,
-        NodeTag::T_ForeignScanState => speculation::validate(),
+        NodeTag::T_ForeignScanState => prepare_side_effect(SideEffect::Unrepeatable),
         NodeTag::T_ResultState => {}
         NodeTag::T_LockRowsState | NodeTag::T_NestLoopState => context.is_cursor_position = false,
         _ => (context.is_cursor_position, context.row_limit) = (false, f64::INFINITY),

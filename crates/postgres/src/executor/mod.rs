@@ -19,10 +19,11 @@ use waterline_client::LockMode;
 pub use self::notices::prepare_notice;
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
+use crate::barrier::{SideEffect, prepare_side_effect, prepare_wait};
 use crate::local::BackendLocal;
 use crate::settings::ReadLsnScope;
 use crate::waits::table_waits::{self, SnapshotScope};
-use crate::{barrier, ctid, ddl, ffi, handle, parallel, pool, sequence, snapshot, speculation, table, transaction};
+use crate::{ctid, ddl, ffi, handle, parallel, pool, sequence, snapshot, speculation, table, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -147,7 +148,7 @@ unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step:
     if let Err(panic) = result {
         // A heap would have reported an earlier duplicate instead of this error.
         if is_statement_error(&*panic) {
-            transaction::check_inserts();
+            prepare_side_effect(SideEffect::Ordered);
         }
         resume_unwind(panic);
     }
@@ -157,7 +158,7 @@ unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step:
             || query.as_ref().is_some_and(|query| pool::checks::try_defer_checks(query))
     };
     if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 && !defers_checks() {
-        transaction::check_inserts();
+        prepare_side_effect(SideEffect::Ordered);
     }
 }
 
@@ -258,7 +259,7 @@ unsafe fn prepare_utility_waits(statement: *mut pg_sys::Node) -> Option<Snapshot
         && (matches!(tag, T_LockStmt | T_TruncateStmt)
             || pg_sys::GetCommandLogLevel(statement) == pg_sys::LogStmtLevel::LOGSTMT_DDL)
     {
-        barrier::prepare_wait();
+        prepare_wait();
     }
     matches!(tag, T_CallStmt | T_CopyStmt | T_DoStmt | T_ExecuteStmt).then(|| SnapshotScope::enter())
 }
@@ -301,7 +302,7 @@ unsafe extern "C-unwind" fn run_utility(
     ddl::check_lease((*statement).utilityStmt);
     speculation::begin_statement(&*statement);
     pool::prepare_utility(&*statement, text);
-    transaction::check_inserts();
+    prepare_side_effect(SideEffect::Ordered);
     match (*(*statement).utilityStmt).type_ {
         pg_sys::NodeTag::T_ConstraintsSetStmt => table::record_constraint_setting(),
         pg_sys::NodeTag::T_CopyStmt if (*(*statement).utilityStmt.cast::<pg_sys::CopyStmt>()).is_from => {

@@ -6,6 +6,7 @@
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, PLpgSQL_execstate, PLpgSQL_plugin, PLpgSQL_stmt};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction;
 
 /// PL/pgSQL has room for one plugin, so a debugger or a profiler takes precedence.
@@ -28,7 +29,7 @@ unsafe extern "C-unwind" fn begin_statement(_state: *mut PLpgSQL_execstate, stat
 unsafe extern "C-unwind" fn prepare_message(level: i32) {
     let is_sent = level >= pg_sys::client_min_messages || level == pg_sys::INFO as i32;
     if is_sent || level >= pg_sys::PGERROR as i32 {
-        transaction::check_inserts();
+        prepare_side_effect(SideEffect::Ordered);
     }
 }
 

@@ -7,6 +7,7 @@ use std::cell::Cell;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{CommandDest, DestReceiver, TupleTableSlot};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::local::BackendLocal;
 use crate::pool::{self, output};
 use crate::transaction;
@@ -46,7 +47,7 @@ unsafe extern "C-unwind" fn receive_row(slot: *mut TupleTableSlot, receiver: *mu
 #[pg_guard]
 unsafe extern "C-unwind" fn prepare_row() {
     if !transaction::get_pending_check_count().is_some_and(|count| pool::is_pooled() && output::try_hold_row(count)) {
-        transaction::check_inserts();
+        prepare_side_effect(SideEffect::Ordered);
         output::release_rows();
     }
 }

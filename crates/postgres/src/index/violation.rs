@@ -12,6 +12,7 @@ use waterline_client::{CommandId, MAX_PENDING_CHECK_COUNT, Origin, RowRef, Viola
 use waterline_types::{ErrorKind, TableId};
 
 use super::layout::{Evaluator, IndexLayout};
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::error::{Report, raise_error};
 use crate::ffi::{self, Datums};
 use crate::local::BackendLocal;
@@ -79,7 +80,7 @@ pub unsafe fn raise_duplicate_in_slot(
     key: &Bytes,
     slot: *mut pg_sys::TupleTableSlot,
 ) -> ! {
-    transaction::check_inserts();
+    prepare_side_effect(SideEffect::Ordered);
     if !crate::table::has_own_write_since(locked_table, key, 0) {
         snapshot::check_concurrent_insert(locked_table, key);
     }
@@ -152,7 +153,7 @@ pub unsafe fn insert_unique_key(table: TableId, key: &[u8], row: &[u8], command:
     let mut user = (Oid::INVALID, 0);
     pg_sys::GetUserIdAndSecContext(&mut user.0, &mut user.1);
     if user != INSERTING_USER.get() {
-        transaction::check_inserts();
+        prepare_side_effect(SideEffect::Ordered);
         INSERTING_USER.set(user);
     }
     let snapshot_lsn = snapshot::uses_transaction_snapshot().then(snapshot::get_fixed_lsn).flatten();

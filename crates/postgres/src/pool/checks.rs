@@ -18,6 +18,7 @@ use super::interrupts::{
     self, IDLE_IN_TRANSACTION_TIMEOUT, STATEMENT_TIMEOUT, disable_timeout, enable_timeout_after, enable_timeout_at,
 };
 use super::output;
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::local::BackendLocal;
 use crate::{ffi, settings, transaction};
 
@@ -107,7 +108,7 @@ pub unsafe fn repeat_checks() {
 
     transaction::with(|transaction| block_on(transaction.release_locks(request_numbers)));
     interrupts::check_cancel_request();
-    transaction::check_inserts();
+    prepare_side_effect(SideEffect::Ordered);
 
     if needs_snapshot {
         pg_sys::PopActiveSnapshot();

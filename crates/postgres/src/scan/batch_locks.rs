@@ -9,6 +9,7 @@ use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, Origin, Row, WaitPolicy};
 use waterline_types::{ErrorKind, Lsn, Result, TableId};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::executor::{self, StatementKind};
 use crate::index::{IndexKind, IndexLayout};
 use crate::relation::{self, TableLayout};
@@ -57,7 +58,7 @@ impl LockWindow {
 /// Runs `lock`, which does not wait. Releases all its locks if it returns `None`.
 pub fn lock_all_or_none<T>(lock: impl FnOnce() -> Option<T>) -> Option<T> {
     snapshot::check_writable();
-    transaction::check_inserts();
+    prepare_side_effect(SideEffect::Ordered);
     let mark = table::create_lock_mark();
     let result = lock();
     if result.is_none() {

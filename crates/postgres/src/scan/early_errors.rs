@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ErrorData, MemoryContext, Node, NodeTag, Oid};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::error::encode_sqlstate;
 use crate::{executor, ffi};
 
@@ -67,8 +68,7 @@ pub unsafe fn postpone_error(query_context: MemoryContext, evaluate: impl FnOnce
 /// Runs `evaluate` in a subtransaction, and returns `None` instead of an error that the statement has caused.
 pub unsafe fn suppress_error<T>(evaluate: impl FnOnce() -> Option<T>) -> Option<T> {
     let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
-    crate::speculation::validate();
-    crate::transaction::check_inserts();
+    prepare_side_effect(SideEffect::Permanent);
     pg_sys::BeginInternalSubTransaction(std::ptr::null());
     pg_sys::MemoryContextSwitchTo(context);
     let (mut value, mut fatal_error) = (None, None);

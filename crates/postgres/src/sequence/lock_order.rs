@@ -8,6 +8,7 @@ use std::ffi::CStr;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::builtin::BuiltinFunction;
 use crate::local::BackendLocal;
 use crate::{speculation, transaction};
@@ -47,7 +48,7 @@ unsafe extern "C-unwind" fn read_clock<const OID: u32>(call: FunctionCallInfo) -
 #[pg_guard]
 unsafe extern "C-unwind" fn call_after_locks(oid: u32, call: FunctionCallInfo) -> Datum {
     if speculation::is_reading_cache() && get_row_lock_count() > 0 {
-        speculation::validate();
+        prepare_side_effect(SideEffect::Unrepeatable);
     }
     super::call_original(oid, call)
 }

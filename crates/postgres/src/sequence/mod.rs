@@ -32,6 +32,7 @@ pub use self::ordered::{StatementScope, queue_returns};
 pub use self::page::{create_page, forget_cluster_state, read_page, refresh_page};
 pub use self::ranges::RangeCache;
 pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::builtin::{BuiltinFunction, replace_function};
 use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage};
 use crate::ddl::locks::HeldLock;
@@ -168,7 +169,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         } else {
             // A call that restarts the cycle cannot be undone.
             if definition.is_cyclic {
-                crate::transaction::check_inserts();
+                prepare_side_effect(SideEffect::Ordered);
             }
             crate::speculation::take_sequence_value(id.0.into(), || {
                 get_state().sequence_ranges.take_value(id).unwrap_or_else(|| refill_range(sequence.0))
@@ -177,8 +178,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         unchecked::save_values(id, value);
         value
     } else {
-        crate::speculation::validate();
-        crate::transaction::check_inserts();
+        prepare_side_effect(SideEffect::Permanent);
         call_guarded!(nextval_internal(oid, checks_permissions))
     };
     SESSION_VALUES.borrow_mut().set_value(oid.into(), value);
@@ -192,7 +192,7 @@ unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
     let (sequence, ranges) = (get_sequence_id(relation), &get_state().sequence_ranges);
     let (definition, cache_size) = get_definition(relation);
     // The log does not keep the state from before an allocation, so the call that causes one cannot be undone.
-    crate::transaction::check_inserts();
+    prepare_side_effect(SideEffect::Ordered);
     let lock = HeldLock::for_local_purpose(REFILL_LOCK_PURPOSE, sequence.0);
     lock.acquire();
     loop {
@@ -256,7 +256,7 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
     let (relation, has_flag) = (open_argument(call), (*call).nargs == 3);
     let state =
         SequenceState { last_value: get_argument(call, 1) as i64, is_called: !has_flag || get_argument(call, 2) != 0 };
-    crate::transaction::check_inserts();
+    prepare_side_effect(SideEffect::Ordered);
     // The original checks privileges and bounds, and writes only the local page.
     call_original(if has_flag { pg_sys::F_SETVAL_REGCLASS_INT8_BOOL } else { pg_sys::F_SETVAL_REGCLASS_INT8 }, call);
     if is_shared(relation.0) {

@@ -17,6 +17,7 @@ use waterline_client::sequence::{SequenceGrant, SequenceRequest, SequenceReturn}
 use waterline_types::record::{SequenceDefinition, SequenceState};
 use waterline_types::{ErrorKind, Result, SequenceId};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::ddl::locks::get_cluster_lock_count;
 use crate::ddl::store;
 use crate::error::raise_error;
@@ -176,7 +177,7 @@ unsafe fn request_range(sequence: SequenceId, definition: SequenceDefinition) ->
     }
     // A failed attempt could not return its earlier values once the cycle has restarted.
     if definition.is_cyclic && speculation::has_sequence_grant(sequence) {
-        speculation::validate();
+        prepare_side_effect(SideEffect::Unrepeatable);
     }
     let (statement, previous) = (STATEMENT.get(), RANGES.borrow_mut().remove(&sequence));
     queue_returns(previous.as_ref().and_then(|range| range.build_return(sequence)));

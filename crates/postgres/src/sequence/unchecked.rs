@@ -9,6 +9,7 @@ use waterline_client::sequence::SequenceReturn;
 use waterline_types::{Lsn, SequenceId};
 
 use super::ordered;
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::ddl::shared::get_state;
 use crate::local::BackendLocal;
 use crate::{speculation, transaction};
@@ -55,7 +56,7 @@ pub(super) fn save_values(sequence: SequenceId, value: i64) {
     let is_full = calls.len() >= MAX_ENTRY_COUNT;
     drop(calls);
     if is_full {
-        transaction::check_inserts();
+        prepare_side_effect(SideEffect::Ordered);
         clear_old_values();
     }
 }

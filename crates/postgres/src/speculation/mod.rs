@@ -5,7 +5,7 @@
 //! way, and the gateway drops the output and sends the batch again.
 //!
 //! **Invariant.** The client sees nothing, and nothing happens that cannot be repeated, before the reads are validated.
-//! Whatever might break that calls `validate` first.
+//! Whatever might break that calls `barrier::prepare_side_effect` first.
 
 mod sequences;
 mod side_effects;

@@ -11,6 +11,7 @@ use waterline_client::sequence::{SequenceGrant, SequenceReturn};
 use waterline_types::{Lsn, SequenceId};
 
 use super::{Mode, get_mode};
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::ddl::shared::get_state;
 use crate::local::BackendLocal;
 
@@ -42,7 +43,7 @@ pub fn take_sequence_value(sequence: Oid, generate_value: impl FnOnce() -> i64) 
     let is_full = values.len() >= MAX_RECORDED_VALUES;
     drop(values);
     if is_full {
-        super::validate();
+        prepare_side_effect(SideEffect::Unrepeatable);
     }
     let value = generate_value();
     if get_mode() != Mode::Direct {

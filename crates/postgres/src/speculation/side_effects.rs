@@ -12,8 +12,9 @@ use foldhash::HashMap;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::local::BackendLocal;
-use crate::{executor, ffi, pool, relation, transaction};
+use crate::{executor, ffi, pool, relation};
 
 const PROCEDURE_CACHE: c_int = pg_sys::SysCacheIdentifier::PROCOID as c_int;
 
@@ -150,7 +151,7 @@ fn prepare_effects(function_oid: Oid, class: FunctionClass) {
         pool::plan_cache::mark_private();
     }
     if class >= FunctionClass::Unrepeatable {
-        super::validate();
+        prepare_side_effect(SideEffect::Unrepeatable);
     }
     match class {
         FunctionClass::ChangesSettings => pool::record_settings_change(),
@@ -165,7 +166,7 @@ pub unsafe fn check_result_relations(state: *mut pg_sys::EState) {
         && ffi::iter_pointers::<pg_sys::ResultRelInfo>((*state).es_opened_result_relations)
             .any(|target| !relation::is_stored((*target).ri_RelationDesc))
     {
-        super::validate();
+        prepare_side_effect(SideEffect::Unrepeatable);
     }
 }
 
@@ -202,7 +203,7 @@ unsafe extern "C-unwind" fn observe_call(
     if event == pg_sys::FmgrHookEventType::FHET_START
         && let Ok(_guard) = REENTRY_GUARD.try_borrow_mut()
     {
-        transaction::check_inserts();
+        prepare_side_effect(SideEffect::Ordered);
     }
     if let Some(hook) = NEXT_CALL_HOOK.get() {
         ffi::call_guarded!(hook(event, function, state));
@@ -224,7 +225,7 @@ unsafe extern "C-unwind" fn observe_access(
         }
         prepare_effects(object, class);
         if class >= FunctionClass::Unrepeatable {
-            transaction::check_inserts();
+            prepare_side_effect(SideEffect::Ordered);
         }
     }
     if let Some(hook) = NEXT_ACCESS_HOOK.get() {

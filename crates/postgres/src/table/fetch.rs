@@ -5,6 +5,7 @@ use pgrx::pg_sys::{self, IndexFetchTableData, ItemPointer, Relation, SnapshotTyp
 use waterline_client::gateway::block_on;
 use waterline_client::{Row, RowRef};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::handle::{self, Handle};
 use crate::index::{self, FetchDescriptor};
 use crate::{ffi, relation, slot, snapshot, transaction};
@@ -80,7 +81,7 @@ pub unsafe extern "C-unwind" fn fetch_version(
     let layout = relation::get_layout(table);
     if layout.has_user_triggers {
         // A trigger must not run for a row that turns out to be a duplicate.
-        transaction::check_inserts();
+        prepare_side_effect(SideEffect::Ordered);
     }
     let row = handle::get_handle(*identifier);
     let is_found = row.table == layout.id && is_visible(&row, snapshot);

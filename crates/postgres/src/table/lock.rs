@@ -11,6 +11,7 @@ use waterline_types::{ErrorKind, Lsn, Result, TableId};
 
 use super::modify::ChangedColumns;
 use super::moves::{self, Destination, Move};
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::error::Report;
 use crate::handle::{self, Handle};
 use crate::local::BackendLocal;
@@ -74,7 +75,7 @@ unsafe fn request_lock(
     epochs::resume_current_epoch();
     // The timeout of an insert check must not pass for a conflict on the requested key.
     if policy == WaitPolicy::NoWait && transaction::can_checks_time_out() {
-        transaction::check_inserts();
+        prepare_side_effect(SideEffect::Ordered);
     }
     match transaction::try_with(|transaction| block_on(request(transaction, policy))) {
         Ok(row) => Some(row),
@@ -83,7 +84,7 @@ unsafe fn request_lock(
             ErrorKind::LockNotAvailable if policy == WaitPolicy::NoWait => None,
             ErrorKind::LockNotAvailable => {
                 // An outdated read may have chosen the row.
-                speculation::validate();
+                prepare_side_effect(SideEffect::Unrepeatable);
                 Report::new("55P03", "canceling statement due to lock timeout").raise()
             }
             _ => transaction::raise_storage_error(error),

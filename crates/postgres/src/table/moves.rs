@@ -17,6 +17,7 @@ use waterline_client::{CommandId, Origin, Row, Snapshot, TraceVersions, WriteSum
 use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{KeyBuilder, Lsn, Replaced, RowBuilder, RowReader, SortOrder, TableId, Value, error};
 
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::error::raise_error;
 use crate::handle::Handle;
 use crate::{snapshot, transaction};
@@ -124,7 +125,7 @@ pub fn get_replaced_origin(first_write: &WriteSummary) -> Option<Origin> {
         Replaced::Unknown => Some(Origin::Committed(Lsn::MAX)),
         Replaced::Nothing => {
             // Until its check has passed, the insert may be a duplicate.
-            transaction::check_inserts();
+            prepare_side_effect(SideEffect::Ordered);
             None
         }
     }

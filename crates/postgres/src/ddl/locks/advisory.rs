@@ -19,7 +19,7 @@ use waterline_client::{LockMode, WaitPolicy};
 use waterline_types::{Error, ErrorKind, Result, ShardId, ShardSet, TableId};
 
 use super::fence::{LockKind, get_wait_policy};
-use crate::barrier;
+use crate::barrier::{SideEffect, prepare_side_effect, prepare_wait};
 use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::ddl::catalog::store::{self, Storage};
 use crate::ddl::publish::capture;
@@ -149,7 +149,7 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     let index = FUNCTIONS.iter().position(|&(oid, _)| oid == function_oid).expect("the function is an advisory one");
     let (original, name) = (ORIGINALS.borrow()[index], FUNCTIONS[index].1.to_string_lossy());
     // The waits of earlier inserts must precede this lock or its release.
-    transaction::check_inserts();
+    prepare_side_effect(SideEffect::Permanent);
     if name.contains("_unlock") {
         HAS_UNLOCKED.set(true);
         check_locks_before_release();
@@ -175,14 +175,14 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
         let (tag, mode, is_session_lock) = (lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
         let has_waited = pg_sys::LockAcquire(&tag, mode, is_session_lock, true) == LOCKACQUIRE_NOT_AVAIL;
         if has_waited {
-            barrier::prepare_wait();
+            prepare_wait();
             call_guarded!(original(call));
         }
         let release_local_lock = || _ = pg_sys::LockRelease(&tag, mode, is_session_lock);
         let result = match lock.acquire_in_storage(if has_waited { get_wait_policy() } else { WaitPolicy::NoWait }) {
             Err(error) if error.kind == ErrorKind::LockNotAvailable && !has_waited => {
                 // An error of the barrier must not leave a session lock behind.
-                if let Err(error) = std::panic::catch_unwind(|| barrier::prepare_wait()) {
+                if let Err(error) = std::panic::catch_unwind(|| prepare_wait()) {
                     release_local_lock();
                     std::panic::resume_unwind(error);
                 }

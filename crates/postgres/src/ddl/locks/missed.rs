@@ -21,13 +21,14 @@ use waterline_types::{ErrorKind, Result};
 
 use super::fence::{LockKind, get_wait_policy, raise_lock_refusal, try_lock_keys};
 use super::{HeldLock, list_dml_locks};
+use crate::barrier::{SideEffect, prepare_side_effect};
 use crate::ddl::apply::freshness;
 use crate::ddl::catalog::store::{self, LOCKS};
 use crate::ddl::peers::{self, peer_session};
 use crate::ddl::shared::get_state;
 use crate::error::Report;
 use crate::local::BackendLocal;
-use crate::{ffi, lock_releases, parallel, snapshot, speculation, transaction};
+use crate::{ffi, lock_releases, parallel, snapshot, transaction};
 
 /// All zeros is the initial state, in which locks may have been missed.
 pub struct MissedLocks {
@@ -162,7 +163,7 @@ unsafe fn store_dml_locks(locks: impl IntoIterator<Item = HeldLock>, wait_policy
     if locks.is_empty() {
         return;
     }
-    speculation::validate();
+    prepare_side_effect(SideEffect::Unrepeatable);
     if !try_store_locks(&locks, WaitPolicy::NoWait) {
         store_locks(&locks, wait_policy);
         Report::new("40001", "a relation of the statement was locked while this compute node was unreachable").raise();
