@@ -42,7 +42,7 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
     } else {
         verify_rows(store.clone(), manifest).await
     };
-    let read_lsn = (!arguments.position.is_latest()).then_some(lsn.0);
+    let read_lsn = (!arguments.position.is_latest()).then_some(lsn);
     // A compute node cannot read damaged files either.
     let should_recompute = !arguments.quick && !arguments.bucket_only && errors.is_empty();
     let indexes = if should_recompute {

@@ -1,12 +1,13 @@
-//! Has a running compute node recompute the entries of all indexes, since only PostgreSQL can evaluate their definitions.
+//! Has a compute node recompute the entries of all indexes, since only PostgreSQL can evaluate their definitions.
 
 use std::collections::HashSet;
 
 use anyhow::{Result, anyhow, ensure};
-use waterline_protocol::{ClusterConfig, Role};
-use waterline_types::ClusterId;
+use waterline_protocol::{ClusterConfig, NodeConfig, Role};
+use waterline_types::{ClusterId, Lsn};
 
 use crate::psql::PsqlClient;
+use crate::temporary_node::run_with_temporary_node;
 
 const ACCESS_ERROR_CLASS: &str = "42";
 
@@ -14,7 +15,7 @@ const ACCESS_ERROR_CLASS: &str = "42";
 pub struct IndexReport {
     pub recomputed_count: usize,
     pub errors: Vec<String>,
-    /// The indexes whose functions need privileges or a `search_path` that the verification lacks.
+    /// The indexes that could not be recomputed, usually because their functions need privileges or a `search_path`.
     pub skipped: Vec<String>,
     /// Why the remaining indexes were not recomputed.
     pub interruption: Option<anyhow::Error>,
@@ -25,27 +26,32 @@ pub struct IndexReport {
 struct Verifier<'a> {
     client: PsqlClient<'a>,
     cluster_id: Option<ClusterId>,
-    read_lsn: Option<u64>,
+    read_lsn: Option<Lsn>,
 }
 
-/// Reads at `read_lsn`, or at the current position if that is `None`. Uses only nodes of the bucket's `cluster_id`.
+/// Uses the rows and the catalog of `read_lsn` on a temporary node or, if that is `None`, the current ones on a running
+/// node. The node must belong to the bucket's `cluster_id`.
 pub async fn verify_indexes(
     config: &ClusterConfig,
     cluster_id: Option<ClusterId>,
-    read_lsn: Option<u64>,
+    read_lsn: Option<Lsn>,
 ) -> IndexReport {
-    let mut report =
-        IndexReport { interruption: Some(anyhow!("the cluster has no compute node")), ..Default::default() };
-    for node in config.iter_nodes(Role::Compute) {
-        report.interruption = Verifier { client: PsqlClient { config, node }, cluster_id, read_lsn }
-            .verify_databases(&mut report)
-            .await
-            .err();
-        if report.interruption.is_none() {
-            break;
+    let mut report = IndexReport::default();
+    let mut verify_on_node = async |node: &NodeConfig| {
+        Verifier { client: PsqlClient { config, node }, cluster_id, read_lsn }.verify_databases(&mut report).await
+    };
+    let mut result = Err(anyhow!("the cluster has no compute node"));
+    if let Some(lsn) = read_lsn {
+        result = run_with_temporary_node(config, lsn, verify_on_node).await;
+    } else {
+        for node in config.iter_nodes(Role::Compute) {
+            result = verify_on_node(node).await;
+            if result.is_ok() {
+                break;
+            }
         }
     }
-    report
+    IndexReport { interruption: result.err(), ..report }
 }
 
 impl Verifier<'_> {
@@ -66,8 +72,8 @@ impl Verifier<'_> {
 
     async fn verify_database(&self, database_oid: u32, database: &str, report: &mut IndexReport) -> Result<()> {
         self.check_cluster_id(database).await?;
-        let query =
-            "SELECT oid, oid::regclass FROM pg_class WHERE relkind = 'i' AND relpersistence <> 't' AND oid >= 16384";
+        let query = "SELECT oid, oid::regclass FROM pg_class JOIN pg_index ON indexrelid = oid \
+            WHERE relkind = 'i' AND indisvalid AND relpersistence <> 't' AND oid >= 16384";
         for (oid, name) in self.client.list_objects(database, query).await? {
             if !report.visited_indexes.contains(&(database_oid, oid)) {
                 self.verify_index(database, oid, &name, report).await?;
@@ -90,7 +96,7 @@ impl Verifier<'_> {
     }
 
     async fn verify_index(&self, database: &str, oid: u32, name: &str, report: &mut IndexReport) -> Result<()> {
-        let read_lsn = self.read_lsn.map_or_else(String::new, |lsn| lsn.to_string());
+        let read_lsn = self.read_lsn.map_or_else(String::new, |lsn| lsn.0.to_string());
         let recompute_entries = async |is_unprivileged: bool| {
             let call = format!("waterline.verify_index({oid}::oid, {is_unprivileged})");
             self.client.run_query(database, &format!("SET waterline.read_lsn = '{read_lsn}'; SELECT {call}")).await
@@ -109,6 +115,11 @@ impl Verifier<'_> {
         report.recomputed_count += usize::from(result.as_deref() != Ok(""));
         let problem = match result.as_deref() {
             Ok("f") => "its entries do not have the values of its table's rows; rebuild it with REINDEX",
+            // Only a running node can have dropped or rebuilt the index since it was listed.
+            Ok("") if self.read_lsn.is_some() => {
+                report.skipped.push(format!("index {database}.{name}: it is not readable at LSN {read_lsn}"));
+                return Ok(());
+            }
             Ok(_) => return Ok(()),
             Err(error) => error,
         };

@@ -23,6 +23,7 @@ use anyhow::{Context, ensure};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 use waterline_protocol::NodeContext;
+use waterline_types::Lsn;
 
 use crate::frontend::probe_postmaster;
 use account::Account;
@@ -51,6 +52,8 @@ const EXTENSION_CONTROL: &str = "default_version = '1'\nschema = pg_catalog\ncom
 
 pub struct Instance {
     pub connection_settings: ConnectionSettings,
+    /// The past position whose catalog the server keeps, instead of following the cluster.
+    pub catalog_lsn: Option<Lsn>,
     context: NodeContext,
     installation: Installation,
     account: Account,
@@ -81,6 +84,7 @@ impl Instance {
         let account = Account::select(&node_directory, &installation)?;
         Ok(Self {
             connection_settings: ConnectionSettings::new(context)?,
+            catalog_lsn: None,
             context: context.clone(),
             installation,
             account,
@@ -185,7 +189,8 @@ impl Instance {
     fn write_configuration(&self, user_lines: &[String]) -> anyhow::Result<()> {
         let settings =
             settings::render_settings(&self.context, &self.installation, &self.connection_settings, user_lines)?;
-        self.write_file("postgresql.conf", settings)?;
+        let catalog_lsn = self.catalog_lsn.map_or_else(String::new, |lsn| lsn.0.to_string());
+        self.write_file("postgresql.conf", format!("{settings}waterline.catalog_lsn = '{catalog_lsn}'\n"))?;
         self.write_file("pg_hba.conf", settings::AUTHENTICATION_RULES)?;
         self.write_file(PEER_PASSWORD_FILE, derive_peer_password(&self.context.config))?;
         if let Some(tls) = &self.context.config.tls {

@@ -48,7 +48,7 @@ pub use self::apply::launcher::{describe_process, wait_for_latch};
 pub use self::apply::lease_checks::{check_lease, is_catalog_unconfirmed, is_peer_session, wait_for_catalog_lease};
 pub use self::apply::local_snapshots::{align_cached_plan, align_snapshots};
 pub use self::apply::progress::wait_for_schema;
-use self::apply::{build_checks, freshness, launcher, lease_checks, local_snapshots, progress};
+use self::apply::{build_checks, fixed_catalog, freshness, launcher, lease_checks, local_snapshots, progress};
 pub use self::catalog::store;
 pub use self::locks::dependencies::lock_stored_types;
 pub use self::locks::fence::{fence_writers, get_wait_policy};
@@ -79,6 +79,7 @@ static mut NODE_NAME: *mut c_char = null_mut();
 
 pub unsafe fn initialize() {
     define_settings();
+    fixed_catalog::define_setting();
     build_checks::check_minor_version();
     shared::install_hooks();
     // The bootstrap script runs in single-user mode, and its objects are not replicated.
@@ -93,7 +94,9 @@ pub unsafe fn initialize() {
     local_snapshots::install_hooks();
     crate::functions::install_hooks();
     launcher::register();
-    statistics::purge::register();
+    if fixed_catalog::get_catalog_lsn().is_none() {
+        statistics::purge::register();
+    }
     freshness::register_process();
     pg_sys::RegisterXactCallback(Some(observe_transaction), null_mut());
     pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());

@@ -13,7 +13,7 @@ use waterline_client::gateway::block_on;
 use waterline_types::process_name::get_node_name;
 use waterline_types::{Lsn, Record, Result, error};
 
-use super::{build_checks, descriptor_upgrade, progress};
+use super::{build_checks, descriptor_upgrade, fixed_catalog, progress};
 use crate::ddl::catalog::object_ids;
 use crate::ddl::catalog::store::{self, HistoryEntry, try_run_separately};
 use crate::ddl::peers::{liveness, nodes};
@@ -99,7 +99,10 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_launcher(_argument: Datum)
         Launcher { last_builtin_oid, last_membership_check: Instant::now(), last_head_read: Instant::now() };
     let mut last_result = None;
     loop {
-        let result = launcher.synchronize();
+        let result = match fixed_catalog::get_catalog_lsn() {
+            Some(lsn) => launcher.load_fixed_catalog(lsn),
+            None => launcher.synchronize(),
+        };
         if last_result.as_ref() != Some(&result) {
             let written = match &result {
                 Ok(()) => std::fs::write(READY_FILE, "").map(|()| _ = std::fs::remove_file(PROBLEM_FILE)),
@@ -122,7 +125,7 @@ impl Launcher {
     unsafe fn synchronize(&mut self) -> Result<()> {
         let state = get_state();
         if !state.has_catalog.load(Ordering::SeqCst) {
-            self.load_catalog()?;
+            self.join_cluster()?;
         }
         let position = try_run_separately(|storage| block_on(storage.fetch_read_position()))?;
         let has_schema_changed = position.schema_lsn > state.freshness.get_synchronized_lsn();
@@ -174,15 +177,39 @@ impl Launcher {
         }
     }
 
-    unsafe fn load_catalog(&mut self) -> Result<()> {
+    unsafe fn join_cluster(&mut self) -> Result<()> {
         try_run_separately(|storage| store::create_tables(storage, self.last_builtin_oid))?;
         try_run_separately(|storage| fence_earlier_sessions(storage))?;
         object_ids::renew_lease()?;
         nodes::remove_earlier_processes()?;
         nodes::register_node()?;
-        let (lsn, head, databases) = try_run_separately(|storage| {
-            let lsn = block_on(storage.fetch_read_position())?.lsn;
-            Ok((lsn, store::read_head(storage, lsn)?, store::list_databases(storage, lsn)?))
+        let lsn = try_run_separately(|storage| block_on(storage.fetch_read_position()))?.lsn;
+        let (version, databases) = self.load_catalog(lsn)?;
+        for database in databases.into_iter().filter(|&database| database != 0) {
+            self.upgrade_descriptors(database, version, lsn);
+        }
+        get_state().has_catalog.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
+    unsafe fn load_fixed_catalog(&mut self, lsn: Lsn) -> Result<()> {
+        let state = get_state();
+        if !state.has_catalog.load(Ordering::SeqCst) {
+            let (version, _) = self.load_catalog(lsn)?;
+            state.advance(version, lsn);
+            // No session may wait for a later change.
+            state.mark_visible(version, Lsn::MAX);
+            state.freshness.set_synchronized_lsn(Lsn::MAX);
+            state.has_catalog.store(true, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Returns the head's version and the databases at `lsn`.
+    unsafe fn load_catalog(&mut self, lsn: Lsn) -> Result<(u64, Vec<u32>)> {
+        let (head, databases) = try_run_separately(|storage| {
+            lease_fixed_position(storage)?;
+            Ok((store::read_head(storage, lsn)?, store::list_databases(storage, lsn)?))
         })?;
         if head.last_builtin_oid != self.last_builtin_oid {
             return Err(error!(
@@ -206,11 +233,7 @@ impl Launcher {
         // No worker has run if every object was dropped.
         get_state().advance(head.version, Lsn::ZERO);
         get_state().mark_visible(head.version, Lsn::ZERO);
-        for database in databases.into_iter().filter(|&database| database != 0) {
-            self.upgrade_descriptors(database, head.version, lsn);
-        }
-        get_state().has_catalog.store(true, Ordering::SeqCst);
-        Ok(())
+        Ok((head.version, databases))
     }
 
     /// Applies at least the entry `next_version`. `version` is the head at `lsn`.
@@ -264,6 +287,10 @@ impl Launcher {
     }
 }
 
+fn lease_fixed_position(storage: &mut store::Storage) -> Result<()> {
+    fixed_catalog::get_catalog_lsn().map_or(Ok(()), |lsn| block_on(storage.lease_history(lsn)))
+}
+
 /// A commit of the node's previous process may still be on its way to the log. Table locks exempt a node by its name, so
 /// they would not stop that commit.
 unsafe fn fence_earlier_sessions(storage: &mut store::Storage) -> Result<()> {
@@ -303,7 +330,10 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
     }
     if task.kind == TaskKind::Load {
         return run_in_transaction(|| {
-            let rows = store::run_separately(|storage| store::scan_database(storage, task.database, task.lsn));
+            let rows = store::run_separately(|storage| {
+                lease_fixed_position(storage)?;
+                store::scan_database(storage, task.database, task.lsn)
+            });
             let changes = rows.into_iter().map(|(_, row)| row.change).collect();
             apply::apply_changes(&HistoryEntry { changes, ..HistoryEntry::default() });
             progress::advance_at_commit(task.version, Lsn::ZERO);

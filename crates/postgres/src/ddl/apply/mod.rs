@@ -2,6 +2,7 @@
 
 pub mod build_checks;
 mod descriptor_upgrade;
+pub mod fixed_catalog;
 pub mod freshness;
 pub mod launcher;
 pub mod lease_checks;

@@ -174,6 +174,8 @@ impl HeldLock {
         };
         match self.get_relation_oid() {
             _ if is_local_object(oid) || is_created_object(oid) => false,
+            // A node with a fixed catalog has no peers.
+            _ if super::fixed_catalog::get_catalog_lsn().is_some() => false,
             Some(_) => oid >= FIRST_USER_OID && !is_temporary_relation(),
             None => self.fields.1 != NAMESPACE || !pg_sys::isAnyTempNamespace(oid.into()),
         }
