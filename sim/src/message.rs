@@ -10,7 +10,7 @@ use waterline_log::consensus::Envelope;
 use waterline_log::node::Attempt;
 use waterline_metadata::writer::{StoreRequest, StoreResponse};
 use waterline_protocol::Role;
-use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, Receipt};
+use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, SubmitResponse};
 use waterline_types::control::Layout;
 use waterline_types::{ErrorKind, Lsn, NodeName, ProcessId, Record, Result, ShardSet};
 
@@ -27,7 +27,7 @@ pub enum Request {
     NodeHeartbeat(NodeHeartbeat),
     Fetch(Lsn),
     ChangeMembership(ChangeMembership),
-    HandOver(NodeName),
+    DrainNode(NodeName),
     LoadManifest,
     /// One step of the commit of a manifest, with the id of its parent.
     Store(StoreRequest, Arc<Manifest>, u128),
@@ -37,7 +37,7 @@ pub enum Request {
 
 pub enum Reply {
     Done,
-    Receipt(Receipt),
+    SubmitResponse(SubmitResponse),
     Layout(Lsn, Rc<Layout>),
     Records(Vec<(Lsn, Record)>),
     /// With the rows in its files.
@@ -61,10 +61,10 @@ impl Host {
         ProcessId { node: self.name.clone(), incarnation: self.world.draw_number(1..u64::MAX) }
     }
 
-    pub async fn submit_record(&self, record: Record) -> Result<Receipt> {
+    pub async fn submit_record(&self, record: Record) -> Result<SubmitResponse> {
         let to_attempt = |is_first| if is_first { Attempt::First } else { Attempt::Repeated };
         let reply = self.call_log(|is_first| Request::Submit(record.clone(), to_attempt(is_first))).await?;
-        Ok(expect_reply!(reply, Reply::Receipt(receipt) => receipt))
+        Ok(expect_reply!(reply, Reply::SubmitResponse(response) => response))
     }
 
     /// Also checks the read position against the model.

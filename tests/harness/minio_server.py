@@ -49,7 +49,7 @@ class MinioServer:
     def create_cluster(self, directory: Path, settings: Settings = (), **options: int) -> Iterator[Cluster]:
         """Like `Cluster.create`. The cluster gets its own prefix, and an engine key with the documented policy."""
         prefix, engine_user, admin = f"clusters/{directory.name}", f"engine-{directory.name}", self.connect_admin()
-        policy = (REPOSITORY_DIRECTORY / "docs/analytics.md").read_text().split("```json\n")[1].split("```")[0]
+        policy = (REPOSITORY_DIRECTORY / "docs/guide/analytics.md").read_text().split("```json\n")[1].split("```")[0]
         admin.user_add(engine_user, SECRET_KEY)
         admin.policy_add(engine_user, policy=json.loads(policy.replace("BUCKET/PREFIX", f"{BUCKET}/{prefix}")))
         admin.policy_set(engine_user, user=engine_user)

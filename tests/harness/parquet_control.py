@@ -75,7 +75,7 @@ class ControlledEngine:
         return rows
 
     def assert_dialect_differs(self, sql: str) -> None:
-        """Fails if the engine has adopted PostgreSQL's result, which outdates docs/engine-differences.md."""
+        """Fails if the engine has adopted PostgreSQL's result, which outdates docs/guide/engine-differences.md."""
         rows = self.assert_equals_control(sql)
         assert rows != self.cluster.query(sql), f"{sql}: PostgreSQL also gives {rows}"
 

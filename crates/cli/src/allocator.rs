@@ -18,7 +18,7 @@ static IS_ISOLATING_LARGE_BLOCKS: AtomicBool = AtomicBool::new(false);
 static ALLOCATOR: Allocator = Allocator;
 
 /// Saves a page server about 50 MiB, and costs page faults. It requires that freed pages are purged at once and that
-/// huge pages are disabled, as they are for small budgets. See journal/steady-state.md.
+/// huge pages are disabled, as they are for small budgets. See journal/decisions/steady-state.md.
 pub fn isolate_large_blocks() {
     IS_ISOLATING_LARGE_BLOCKS.store(true, Ordering::Relaxed);
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
 use waterline_protocol::log::{
-    AcceptDataLossRisk, COPYING_LOG_MESSAGE, ChangeMembership, GetControlState, GetLayout, GetLogStatus, HandOver,
+    AcceptDataLossRisk, COPYING_LOG_MESSAGE, ChangeMembership, DrainNode, GetControlState, GetLayout, GetLogStatus,
     LogRequest, LogStatus, get_timeline,
 };
 use waterline_protocol::transport::{Peer, Transport};
@@ -75,7 +75,7 @@ pub async fn run_hand_over(arguments: &NodeTarget) -> Result<()> {
     let NodeConfig { name: node, role, .. } = config.require_node(&arguments.node)?;
     let log = LogClient::new(&config, &Transport::new(&config)?);
     let timeout = HAND_OVER_TIMEOUT.max(Duration::from_millis(config.settings.retry_timeout_ms));
-    let result = log.call_leader_with_timeout(&HandOver(node.clone()), timeout).await;
+    let result = log.call_leader_with_timeout(&DrainNode(node.clone()), timeout).await;
     result.with_context(|| format!("cannot hand over from {node}"))?;
     match role {
         Role::Compute => println!("{node} keeps its clients; stop it with SIGTERM, which lets their transactions end"),

@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Starts a node in a session of its own. It then gets no SIGINT from the terminal, so nodes stop in order.
 ///
 /// Linux may also divide CPU time by session, and each PostgreSQL backend has one. Nodes in one session would together
-/// get the share of one backend (`journal/scheduling.md`).
+/// get the share of one backend (`journal/decisions/scheduling.md`).
 #[allow(unsafe_code)]
 pub fn spawn_in_new_session(command: &mut Command) -> std::io::Result<Child> {
     // SAFETY: the closure makes only a system call, which is safe between `fork` and `exec`.

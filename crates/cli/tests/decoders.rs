@@ -50,13 +50,13 @@ proptest! {
     fn messages_are_accepted_or_rejected(bytes in generate_input()) {
         check_calls!(&bytes, log::LogRequest, [
             Submit, SubmitOnce, GetReadPosition, GetLeaderPosition, GetTerm, GetLayout, GetControlState, SessionHeartbeat,
-            NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership, AcceptDataLossRisk, RelayWaitGraph
+            NodeHeartbeat, Fetch, Replicate, GetLogStatus, DrainNode, ChangeMembership, AcceptDataLossRisk, RelayWaitGraph
         ]);
         check_call::<log::LogRequest, FollowChanges>(&bytes);
         check_call::<log::LogRequest, TakeSequenceValues>(&bytes);
         check_call::<log::LogRequest, GetSequenceStates>(&bytes);
         check_calls!(&bytes, page::PageRequest, [
-            Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables,
+            Read, GetChanges, Lock, ValidateReads, Release, ReleaseLockEarly, Evict, GetWaitEdges, GetBusyTables,
             GetWaitGraph, ReportWaits, TraceVersions, GetLayerSummary, CopyVersions, PollLockConflicts
         ]);
     }

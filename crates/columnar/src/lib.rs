@@ -1,7 +1,7 @@
 //! The manifest, Parquet writing, point reads and scans at a log position.
 //!
 //! Writers produce immutable files and their descriptors, which the [`manifest`] publishes. Readers start from a
-//! [`ColumnStore`], take a [`View`] at an LSN, and look up keys or scan it. `docs/column-files.md` has the format.
+//! [`ColumnStore`], take a [`View`] at an LSN, and look up keys or scan it. `docs/internals/column-files.md` has the format.
 
 mod bucket;
 pub mod clock;

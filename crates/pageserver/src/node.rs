@@ -75,7 +75,7 @@ pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
 
 /// What is wrong, by source. Each is cleared by the task that set it.
 #[derive(Default)]
-pub struct Problems {
+pub struct HealthErrors {
     pub startup: Option<String>,
     pub flush: Option<String>,
     pub manifest: Option<String>,
@@ -94,7 +94,7 @@ pub struct Node {
     pub log_position: watch::Sender<ReadPosition>,
     /// The newest manifest that a replayed record has announced.
     pub manifest_number: AtomicU64,
-    pub problems: Mutex<Problems>,
+    pub problems: Mutex<HealthErrors>,
     /// The shards whose busy tables are loaded, so that they can be owned.
     pub warm_shards: Mutex<ShardSet>,
 }

@@ -200,7 +200,7 @@ impl Server {
                     .for_each(|(conflict, resolution)| locks.resolve_conflict(*conflict, resolution));
                 self.conflict_polls.lock().insert_poll(request.session, responder);
             }),
-            PageRequest::HandOverRow(request, responder) => {
+            PageRequest::ReleaseLockEarly(request, responder) => {
                 self.update_locks(|locks| locks.hand_over_row(request));
                 responder.send(Ok(()));
             }
@@ -344,7 +344,7 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
         PageRequest::ReserveKeys(_, responder) => responder.send(Err(error)),
         PageRequest::Release(_, responder)
-        | PageRequest::HandOverRow(_, responder)
+        | PageRequest::ReleaseLockEarly(_, responder)
         | PageRequest::PurgeLayers(_, responder)
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitEdges(_, responder) | PageRequest::ReportWaits(_, responder) => responder.send(Err(error)),

@@ -11,8 +11,8 @@ use waterline_protocol::page::LockMode::{
     self, Increment, InsertOrDelete, KeyShare, NoKeyUpdate, Probe, Share, Update,
 };
 use waterline_protocol::page::{
-    Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, Resolution, ValidateReads, WaitEdge,
-    WaitGraph, get_commit_lock_table,
+    Contention, Lock, LockTarget, LockWait, Participant, Release, ReleaseLockEarly, Resolution, ValidateReads,
+    WaitEdge, WaitGraph, get_commit_lock_table,
 };
 use waterline_types::{
     Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
@@ -357,7 +357,7 @@ impl Owner {
     /// Returns the slot and the row of the grant that results.
     fn hand_over_hot_row(&mut self, slot: u32, row: &'static str) -> Option<(u32, Bytes)> {
         let transaction = get_transaction(slot);
-        self.0.hand_over_row(HandOverRow { transaction, table: TABLE, key: build_key(5), row: row.into() });
+        self.0.hand_over_row(ReleaseLockEarly { transaction, table: TABLE, key: build_key(5), row: row.into() });
         let completion = self.0.take_completions().pop()?;
         Some((completion.request.transaction.slot, completion.result.unwrap().predecessor.unwrap().row))
     }

@@ -31,7 +31,7 @@ pub struct AnalyticsConfig {
     /// For engines that cannot take credentials from the catalog. It reads every table's files but no system table.
     pub engine_key: Option<AccessKey>,
     /// Makes the catalog serve `citext` and text in a nondeterministic collation. Off, because engines then miss rows in
-    /// filters and joins. Turn it on if all values are normalized. See `journal/bug-citext_compares_as_bytes.md`.
+    /// filters and joins. Turn it on if all values are normalized. See `journal/bugs/citext_compares_as_bytes.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_plain_text_comparison: bool,
 }
@@ -44,7 +44,7 @@ pub enum CredentialVending {
     #[default]
     Sts,
     /// Nothing: engines bring their own credentials. For an object store without STS; grants then bind only the
-    /// catalog and the query server. See `journal/analytics-credentials.md`.
+    /// catalog and the query server. See `journal/decisions/analytics-credentials.md`.
     None,
 }
 

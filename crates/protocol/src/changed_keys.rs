@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waterline_types::footprint::CachedRead;
 use waterline_types::key::hash_table_key;
+use waterline_types::validation_set::CachedRead;
 use waterline_types::{ColumnMask, Commit, Lsn, Replaced, TableId, varint};
 
 /// The chains' heads fit in a core's cache, and most look-ups read nothing else.

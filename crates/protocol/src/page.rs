@@ -22,7 +22,7 @@ define_service! {
         ValidateReads -> ReadValidation,
         ReserveKeys -> ReservedKeys,
         Release -> (),
-        HandOverRow -> (),
+        ReleaseLockEarly -> (),
         Evict -> (),
         GetWaitEdges -> Vec<WaitEdge>,
         GetWaitGraph -> WaitGraph,
@@ -219,7 +219,7 @@ pub struct Lock {
     pub min_lsn: Lsn,
 }
 
-/// Whether other transactions compete for a row, so that a [`HandOverRow`] is worth sending.
+/// Whether other transactions compete for a row, so that a [`ReleaseLockEarly`] is worth sending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Contention {
     #[default]
@@ -265,7 +265,7 @@ pub struct ReservedKeys {
 
 /// Offers a locked row to its next waiter. It is sent once the commit that writes `row` has been submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HandOverRow {
+pub struct ReleaseLockEarly {
     pub transaction: TransactionId,
     pub table: TableId,
     pub key: Bytes,

@@ -3,7 +3,7 @@
 //! Most of it is granted first come, first served, so a lone statement can use it. Operators that can spill are refused
 //! first, because spilling takes more memory: a sort merges its batches before it writes them. The last part is divided
 //! evenly, so that an operator whose neighbours hold everything else can still buffer a batch and spill. DataFusion's
-//! own pools each lack one of these properties; see `journal/query-memory.md`.
+//! own pools each lack one of these properties; see `journal/decisions/query-memory.md`.
 
 use std::fmt;
 use std::sync::Arc;

@@ -121,7 +121,7 @@ pub struct OpenIntents {
 
 /// What the leader does with a proposed record.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum ValidationOutcome {
     Append,
     /// Append an abort record for the transaction instead, so that its locks and intents are released.
     Abort(TransactionId, crate::Error),
@@ -130,12 +130,12 @@ pub enum Verdict {
 }
 
 impl ControlState {
-    pub fn validate(&self, record: &Record) -> Verdict {
-        let reject = |error| Verdict::Reply(Err(error));
+    pub fn validate(&self, record: &Record) -> ValidationOutcome {
+        let reject = |error| ValidationOutcome::Reply(Err(error));
         if let Err(error) = self.version.require_version(record.get_required_version(), "the log record") {
             return match record {
                 Record::Commit(Commit { transaction, .. }) => {
-                    self.validate_transaction(*transaction, || Verdict::Abort(*transaction, error))
+                    self.validate_transaction(*transaction, || ValidationOutcome::Abort(*transaction, error))
                 }
                 _ => reject(error),
             };
@@ -148,25 +148,27 @@ impl ControlState {
         match record {
             Record::Commit(commit) => self.validate_transaction(commit.transaction, || self.validate_commit(commit)),
             Record::Intent(intent) => self.validate_transaction(intent.transaction, || self.validate_intent(intent)),
-            Record::Abort { transaction, .. } => self.validate_transaction(*transaction, || Verdict::Append),
+            Record::Abort { transaction, .. } => self.validate_transaction(*transaction, || ValidationOutcome::Append),
             Record::AllocateSequence { sequence, definition, count } => {
                 match get_sequence_range(self.sequences.get(sequence), definition, *count) {
-                    Some(_) => Verdict::Append,
+                    Some(_) => ValidationOutcome::Append,
                     None => reject(error!(SequenceExhausted, "sequence {sequence} has reached its limit")),
                 }
             }
             Record::SetLease { holder, lease } => self.validate_renewal(holder, lease),
             Record::ChangeLease(change) => self.check_lease_change(change).into(),
-            Record::AssignClusterId(_) if self.cluster.is_some() => Verdict::Reply(Ok(self.lsn)),
-            Record::FenceCluster(message) if *message == self.fence_message => Verdict::Reply(Ok(self.lsn)),
-            Record::FinishPurge(lsn) if !self.purge_requests.contains_key(lsn) => Verdict::Reply(Ok(self.lsn)),
+            Record::AssignClusterId(_) if self.cluster.is_some() => ValidationOutcome::Reply(Ok(self.lsn)),
+            Record::FenceCluster(message) if *message == self.fence_message => ValidationOutcome::Reply(Ok(self.lsn)),
+            Record::FinishPurge(lsn) if !self.purge_requests.contains_key(lsn) => {
+                ValidationOutcome::Reply(Ok(self.lsn))
+            }
             Record::Watermark(watermark) if watermark.lsn > self.lsn => reject(error!(
                 InvalidInput,
                 "watermark {} is beyond the end of the log at {}: the bucket belongs to another log",
                 watermark.lsn,
                 self.lsn
             )),
-            Record::RaiseClusterVersion(version) if *version <= self.version => Verdict::Reply(Ok(self.lsn)),
+            Record::RaiseClusterVersion(version) if *version <= self.version => ValidationOutcome::Reply(Ok(self.lsn)),
             Record::RaiseClusterVersion(version) => check_readable_version("the upgrade", version.0).into(),
             Record::OpenSession { .. }
             | Record::FenceSession(_)
@@ -182,30 +184,37 @@ impl ControlState {
             | Record::FenceCluster(_)
             | Record::RequestPurge(_)
             | Record::FinishPurge(_)
-            | Record::BeginTimeline(_) => Verdict::Append,
+            | Record::BeginTimeline(_) => ValidationOutcome::Append,
         }
     }
 
-    fn validate_transaction(&self, transaction: TransactionId, validate_record: impl FnOnce() -> Verdict) -> Verdict {
+    fn validate_transaction(
+        &self,
+        transaction: TransactionId,
+        validate_record: impl FnOnce() -> ValidationOutcome,
+    ) -> ValidationOutcome {
         let Some(session) = self.sessions.get(&transaction.session) else {
             // The fence discarded the session's outcomes, so an earlier attempt may have committed.
-            return Verdict::Reply(Err(error!(SessionFenced, "session {} is fenced", transaction.session)));
+            return ValidationOutcome::Reply(Err(error!(SessionFenced, "session {} is fenced", transaction.session)));
         };
         match session.get_outcome(transaction.slot) {
-            None if transaction.slot >= MAX_SLOT_COUNT => Verdict::Reply(Err(error!(
+            None if transaction.slot >= MAX_SLOT_COUNT => ValidationOutcome::Reply(Err(error!(
                 LimitExceeded,
                 "a session runs at most {MAX_SLOT_COUNT} transactions at once"
             ))),
-            Some(outcome) if outcome.sequence == transaction.sequence => Verdict::Reply(outcome.result.clone()),
-            Some(outcome) if outcome.sequence > transaction.sequence => {
-                Verdict::Reply(Err(error!(OutcomeUnknown, "transaction {transaction} was superseded in its slot")))
+            Some(outcome) if outcome.sequence == transaction.sequence => {
+                ValidationOutcome::Reply(outcome.result.clone())
             }
+            Some(outcome) if outcome.sequence > transaction.sequence => ValidationOutcome::Reply(Err(error!(
+                OutcomeUnknown,
+                "transaction {transaction} was superseded in its slot"
+            ))),
             _ => validate_record(),
         }
     }
 
-    fn validate_commit(&self, commit: &Commit) -> Verdict {
-        let abort = |error| Verdict::Abort(commit.transaction, error);
+    fn validate_commit(&self, commit: &Commit) -> ValidationOutcome {
+        let abort = |error| ValidationOutcome::Abort(commit.transaction, error);
         if let Err(error) = self.check_unfenced() {
             return abort(error);
         }
@@ -217,11 +226,16 @@ impl ControlState {
         if let Some(predecessor) = commit.predecessor.filter(|&predecessor| !self.has_committed(predecessor)) {
             return abort(error!(SerializationFailure, "the preceding transaction {predecessor} has not committed"));
         }
-        if !commit.footprint.iter().flat_map(|footprint| &footprint.reservations).all(|&id| self.is_undecided(id)) {
-            return abort(error!(SerializationFailure, "{}", crate::footprint::REVOKED_RESERVATION_MESSAGE));
+        if !commit
+            .validation_set
+            .iter()
+            .flat_map(|validation_set| &validation_set.reservations)
+            .all(|&id| self.is_undecided(id))
+        {
+            return abort(error!(SerializationFailure, "{}", crate::validation_set::REVOKED_RESERVATION_MESSAGE));
         }
         let session = &self.sessions[&commit.transaction.session];
-        let catalog_lsn = commit.footprint.as_ref().and_then(|footprint| footprint.catalog_lsn);
+        let catalog_lsn = commit.validation_set.as_ref().and_then(|validation_set| validation_set.catalog_lsn);
         if catalog_lsn.is_some_and(|lsn| lsn < session.missed_change_lsn) {
             let Session { client_name, missed_change_lsn, .. } = session;
             return abort(error!(
@@ -250,7 +264,7 @@ impl ControlState {
         if logged_count != commit.intent_count {
             return abort(error!(Internal, "commit names {} intents, the log has {logged_count}", commit.intent_count));
         }
-        Verdict::Append
+        ValidationOutcome::Append
     }
 
     /// A commit that does not increase the total passes, so that tables can always be dropped.
@@ -298,7 +312,7 @@ impl ControlState {
 
     /// Returns whether a commit of `transaction` could still be appended.
     pub fn is_undecided(&self, transaction: TransactionId) -> bool {
-        self.validate_transaction(transaction, || Verdict::Append) == Verdict::Append
+        self.validate_transaction(transaction, || ValidationOutcome::Append) == ValidationOutcome::Append
     }
 
     /// Also returns false if the outcome is no longer known.
@@ -310,14 +324,15 @@ impl ControlState {
         })
     }
 
-    fn validate_intent(&self, intent: &Intent) -> Verdict {
+    fn validate_intent(&self, intent: &Intent) -> ValidationOutcome {
         let expected_index = self.get_intent_count(intent.transaction);
         match intent.index.cmp(&expected_index) {
-            std::cmp::Ordering::Less => Verdict::Reply(Ok(self.lsn)),
-            std::cmp::Ordering::Equal => Verdict::Append,
-            std::cmp::Ordering::Greater => {
-                Verdict::Reply(Err(error!(Unavailable, "intent {} precedes intent {expected_index}", intent.index)))
-            }
+            std::cmp::Ordering::Less => ValidationOutcome::Reply(Ok(self.lsn)),
+            std::cmp::Ordering::Equal => ValidationOutcome::Append,
+            std::cmp::Ordering::Greater => ValidationOutcome::Reply(Err(error!(
+                Unavailable,
+                "intent {} precedes intent {expected_index}", intent.index
+            ))),
         }
     }
 

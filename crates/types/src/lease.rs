@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::control::Verdict;
+use crate::control::ValidationOutcome;
 use crate::record::{Lease, LeaseHolder};
 use crate::{ControlState, Lsn, Result, SessionId, error};
 
@@ -55,15 +55,15 @@ impl ControlState {
     }
 
     /// A renewal never shortens a lease.
-    pub(crate) fn validate_renewal(&self, holder: &LeaseHolder, lease: &Lease) -> Verdict {
+    pub(crate) fn validate_renewal(&self, holder: &LeaseHolder, lease: &Lease) -> ValidationOutcome {
         if self.leases.get(holder).is_some_and(|current| current.expiry_unix_ms >= lease.expiry_unix_ms) {
-            return Verdict::Reply(Ok(self.lsn));
+            return ValidationOutcome::Reply(Ok(self.lsn));
         }
         self.check_retained(lease.lsn).into()
     }
 }
 
-impl From<Result<()>> for Verdict {
+impl From<Result<()>> for ValidationOutcome {
     fn from(check: Result<()>) -> Self {
         check.map_or_else(|error| Self::Reply(Err(error)), |()| Self::Append)
     }
@@ -75,7 +75,7 @@ mod tests {
     use crate::Record;
 
     fn submit_record(state: &mut ControlState, record: &Record) {
-        if state.validate(record) == Verdict::Append {
+        if state.validate(record) == ValidationOutcome::Append {
             state.apply(state.lsn.next(), record);
         }
     }

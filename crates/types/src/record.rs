@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 
 use crate::versions::deserialize_since;
 use crate::{
-    ClusterId, ClusterVersion, Epoch, Error, Footprint, LeaseChange, Lsn, NodeName, ProcessId, SequenceId, SessionId,
-    ShardId, ShardSet, TableDescriptor, TableId, TransactionId, WriteBatch,
+    ClusterId, ClusterVersion, Epoch, Error, LeaseChange, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId,
+    ShardSet, TableDescriptor, TableId, TransactionId, ValidationSet, WriteBatch,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,7 +143,7 @@ pub struct Commit {
     /// The transaction that handed over a row. The commit is rejected unless that one has committed.
     pub predecessor: Option<TransactionId>,
     /// The leader removes it before it appends the record.
-    pub footprint: Option<Box<Footprint>>,
+    pub validation_set: Option<Box<ValidationSet>>,
     /// A filtered feed omits them.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub attachments: Vec<Attachment>,
@@ -203,7 +203,7 @@ pub enum CatalogChange {
     /// Changes nothing. The leader rejects the commit if a value of the sequence was taken after this state.
     RequireSequenceState(SequenceId, SequenceState),
     /// Rejects the open transactions of every client but these, which hold the commit's locks and have its changes.
-    /// See [`Footprint::catalog_lsn`].
+    /// See [`ValidationSet::catalog_lsn`].
     InvalidateCatalogs {
         exempt_clients: Vec<String>,
     },

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use waterline_types::assembler::{CommitAssembler, IntentStorage};
-use waterline_types::control::Verdict;
+use waterline_types::control::ValidationOutcome;
 use waterline_types::record::Attachment;
 use waterline_types::{
     ClusterVersion, Commit, ControlState, Intent, Lsn, Record, Replaced, Result, SessionId, TableId, TransactionId,
@@ -108,8 +108,8 @@ fn a_commit_of_a_later_version_is_aborted_until_the_cluster_version_is_raised() 
     let attachments = vec![Attachment::Notification { database_oid: 5, sender_pid: 9, channel, payload }];
     let transaction = TransactionId { session: SessionId(1), ..TransactionId::default() };
     let record = Record::Commit(Commit { transaction, attachments, ..Commit::default() });
-    let Verdict::Abort(_, error) = state.validate(&record) else { panic!("the commit was not aborted") };
+    let ValidationOutcome::Abort(_, error) = state.validate(&record) else { panic!("the commit was not aborted") };
     assert!(error.message.contains("requires cluster version 4, and the cluster has version 3"), "{error}");
     state.apply(Lsn(2), &Record::RaiseClusterVersion(ClusterVersion(4)));
-    assert_eq!(state.validate(&record), Verdict::Append);
+    assert_eq!(state.validate(&record), ValidationOutcome::Append);
 }

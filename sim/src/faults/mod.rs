@@ -166,7 +166,7 @@ impl Cluster {
             if self.world.draw_chance(0.7) { ChangeMembership::Add(name) } else { ChangeMembership::Remove(name) }
         });
         for name in self.disks.keys() {
-            let hand_over = || Request::HandOver(self.choose_victim(""));
+            let hand_over = || Request::DrainNode(self.choose_victim(""));
             let request =
                 change.clone().filter(|_| !victim.starts_with("log")).map_or_else(hand_over, Request::ChangeMembership);
             drop(self.operator.send_request(name, request));

@@ -164,7 +164,7 @@ impl PageServer {
                 }
                 self.conflict_polls.insert_poll(request.session, responder);
             }
-            PageRequest::HandOverRow(request, _) => self.locks.hand_over_row(request),
+            PageRequest::ReleaseLockEarly(request, _) => self.locks.hand_over_row(request),
             PageRequest::GetWaitEdges(request, responder) => {
                 let mut collector = EdgeCollector::new(Some(request.session));
                 while !collector.collect_step(&self.locks) {}

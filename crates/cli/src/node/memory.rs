@@ -1,4 +1,4 @@
-//! Trades CPU for memory on a node whose budget is small. See journal/page-server-threads.md.
+//! Trades CPU for memory on a node whose budget is small. See journal/decisions/page-server-threads.md.
 
 use waterline_protocol::{NodeConfig, Role};
 

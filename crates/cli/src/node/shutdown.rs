@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
-use waterline_protocol::log::HandOver;
+use waterline_protocol::log::DrainNode;
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{LogClient, NodeContext, Role};
 
@@ -17,7 +17,7 @@ pub fn install_handlers(context: NodeContext) -> Result<()> {
     tokio::spawn(async move {
         let stop_gracefully = async {
             terminate.recv().await;
-            if let Err(error) = hand_over_duties(&context).await {
+            if let Err(error) = drain_node(&context).await {
                 tracing::warn!("stopping without a hand-over: {error:#}");
             }
         };
@@ -30,11 +30,11 @@ pub fn install_handlers(context: NodeContext) -> Result<()> {
     Ok(())
 }
 
-async fn hand_over_duties(context: &NodeContext) -> Result<()> {
+async fn drain_node(context: &NodeContext) -> Result<()> {
     if matches!(context.node.role, Role::Log | Role::Pageserver | Role::Transcoder | Role::Metadata) {
         let config = context.reload_config();
         let log = LogClient::new(&config, &Transport::new(&config)?);
-        log.call_leader_with_timeout(&HandOver(context.node.name.clone()), HAND_OVER_TIMEOUT).await?;
+        log.call_leader_with_timeout(&DrainNode(context.node.name.clone()), HAND_OVER_TIMEOUT).await?;
     }
     Ok(())
 }

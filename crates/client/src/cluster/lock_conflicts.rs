@@ -1,4 +1,4 @@
-//! Resolves the conflicts that lock owners report for the provisional locks of this client. See [`crate::lock_slots`].
+//! Resolves the conflicts that lock owners report for the provisional locks of this client. See [`waterline_transaction::lock_slots`].
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use waterline_protocol::page::{LockConflict, LockWait, PageRequest, PollLockConflicts, Resolution};
 use waterline_protocol::transport::Peer;
+use waterline_transaction::lock_slots::{LockSlots, SlotNumber};
 use waterline_types::key::hash_table_key_to_u64;
 use waterline_types::{SessionId, TransactionId};
 
 use crate::fast_path::FastPath;
-use crate::lock_slots::{LockSlots, SlotNumber};
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);

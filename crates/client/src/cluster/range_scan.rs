@@ -13,13 +13,13 @@ use tokio::sync::OwnedSemaphorePermit;
 use waterline_columnar::{OrderedScanOptions, Projection, SortedRows};
 use waterline_protocol::change_batch::{Change, ChangeBatch};
 use waterline_protocol::page::GetChanges;
+use waterline_transaction::row_batch::RowBatchBuilder;
 use waterline_types::{Error, ErrorKind, KeyRange, Lsn, Result, ShardSet};
 
 use super::reads::{MAX_CHANGES_PER_REQUEST, get_range_shards};
 use super::{Client, SnapshotGuard};
 use crate::fast_path::FastPath;
 use crate::request::ScanSpec;
-use crate::row_batch::RowBatchBuilder;
 use crate::{Origin, RowBatch, RowRef, ScanOptions};
 
 const MAX_BATCH_ROWS: u32 = 16 * 1024;

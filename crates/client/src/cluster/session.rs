@@ -65,8 +65,8 @@ impl Session {
     }
 
     async fn register(&self) -> Result<()> {
-        let receipt = self.log.submit(Record::OpenSession { client_name: self.name.clone() }).await?;
-        self.id.store(receipt.lsn.0, Ordering::Relaxed);
+        let response = self.log.submit(Record::OpenSession { client_name: self.name.clone() }).await?;
+        self.id.store(response.lsn.0, Ordering::Relaxed);
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
-use waterline_client::sessions::{
+use waterline_ipc::sessions::{
     BackendRequest, ClientIdentity, LOGIN_CATALOG_TAG, LoginCatalog, PLACEHOLDER_ROLE, REQUEST_PARAMETER,
 };
 use waterline_types::Lsn;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use waterline_client::sessions::LoginCatalog;
+use waterline_ipc::sessions::LoginCatalog;
 use waterline_types::Lsn;
 
 use super::Frontend;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use waterline_client::sessions::{LoginCatalog, Role, ScramKeys};
+use waterline_ipc::sessions::{LoginCatalog, Role, ScramKeys};
 
 use super::registry::get_current_time;
 use super::scram::{self, Exchange, Verifier};

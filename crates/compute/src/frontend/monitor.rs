@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
-use waterline_client::sessions::SessionRequest;
+use waterline_ipc::sessions::SessionRequest;
 
 use super::listener::ACCEPT_RETRY_INTERVAL;
 use super::{EndCause, Registry, Signal};

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 use tokio::sync::Notify;
-use waterline_client::sessions::{Database, DatabaseCounters, FIRST_SESSION_NUMBER, LoginSettings, Role};
+use waterline_ipc::sessions::{Database, DatabaseCounters, FIRST_SESSION_NUMBER, LoginSettings, Role};
 
 use super::handshake::to_log_text;
 use super::startup::PEER_ROLE;

@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
-use waterline_client::sessions::ScramKeys;
+use waterline_ipc::sessions::ScramKeys;
 
 use super::wire::{ErrorResponse, PROTOCOL_VIOLATION};
 

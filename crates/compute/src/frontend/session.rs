@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio_rustls::rustls::SupportedCipherSuite;
-use waterline_client::sessions::{
+use waterline_ipc::sessions::{
     Activity, ClientIdentity, LoginSettings, SessionCounter, SessionCounters, SessionInfo, SessionState, TlsInfo,
 };
 

@@ -1,7 +1,7 @@
 //! The packets that a client sends before authentication.
 
 use bytes::Bytes;
-use waterline_client::sessions::ScramKeys;
+use waterline_ipc::sessions::ScramKeys;
 
 use super::wire::{ErrorResponse, PROTOCOL_VIOLATION, split_string};
 

@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_rustls::rustls::SupportedCipherSuite;
 use tokio_rustls::server::TlsStream;
-use waterline_client::sessions::LoginSettings;
+use waterline_ipc::sessions::LoginSettings;
 
 /// How long a client has to accept the last message of its connection.
 pub(super) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use waterline_client::gateway::BackendLink;
-use waterline_client::gateway::dispatch::{Instruction, Settings};
+use waterline_ipc::dispatch::{Instruction, Settings};
 use waterline_types::Result;
 
 use super::queue::OwnedQueue;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use waterline_client::gateway::QueueHandle;
-use waterline_client::gateway::dispatch::{Dispatch, Settings};
+use waterline_ipc::dispatch::{Dispatch, Settings};
 
 use super::Backend;
 
@@ -114,7 +114,7 @@ impl OwnedQueue {
     }
 
     /// Must run after each message of the backend. Returns whether it has gone on to a follower's batch.
-    pub fn settle(&mut self) -> bool {
+    pub fn advance_queue(&mut self) -> bool {
         if self.is_used {
             let state = &mut *self.shared.state.lock();
             let taken_count = self.shared.handle.get_queue().load_state().get_taken_count();

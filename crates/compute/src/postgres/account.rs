@@ -64,7 +64,7 @@ impl Account {
                 check_status(libc::setuid(NOBODY_ID))?;
                 check_status(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))?;
             }
-            // A backend that wakes does not preempt the gateway, which has many more to wake (`journal/scheduling.md`).
+            // A backend that wakes does not preempt the gateway, which has many more to wake (`journal/decisions/scheduling.md`).
             // Only speed depends on it, so a refusal is ignored.
             libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 });
             // A change of user clears the parent-death signal, so it is set last.

@@ -33,7 +33,7 @@ use settings::quote_literal;
 pub use settings_check::check_postgres_settings;
 
 /// Puts a backend's heap in transparent huge pages. A backend wakes with a cold TLB and cold page tables, so this saves
-/// a tenth of its CPU time for about 2 MiB of memory (`journal/backend-cpu.md`).
+/// a tenth of its CPU time for about 2 MiB of memory (`journal/decisions/backend-cpu.md`).
 const MALLOC_TUNABLES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=4194304:glibc.malloc.mxfast=0";
 /// The extension creates this file in the data directory once its catalog has caught up.
 const READY_FILE: &str = "waterline.ready";

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use waterline_client::gateway::dispatch::{BatchKind, MessagePosition};
+use waterline_ipc::dispatch::{BatchKind, MessagePosition};
 
 use super::Call;
 use crate::frontend::wire::{Bind, HEADER_BYTES, Message, Parse, iter_messages, split_string};

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use metrics::Counter;
-use waterline_client::gateway::dispatch::{BatchKind, SessionState};
+use waterline_ipc::dispatch::{BatchKind, SessionState};
 
 use super::attempt::Execution;
 use super::batch::Batch;

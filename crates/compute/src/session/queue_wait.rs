@@ -11,8 +11,8 @@ use std::pin::pin;
 use futures::FutureExt;
 use tokio::io::AsyncReadExt;
 use tokio::time::Instant;
-use waterline_client::gateway::dispatch::{BatchKind, INPUT_PAUSE};
-use waterline_client::gateway::get_monotonic_ns;
+use waterline_ipc::dispatch::{BatchKind, INPUT_PAUSE};
+use waterline_ipc::get_monotonic_ns;
 
 use super::attempt::Execution;
 use super::batch::Batch;

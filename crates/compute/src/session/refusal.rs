@@ -8,9 +8,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use waterline_client::gateway::dispatch::{
-    BatchKind, INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT, TransactionModes,
-};
+use waterline_ipc::dispatch::{BatchKind, INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT, TransactionModes};
 
 use super::batch::{Batch, get_message_length};
 use super::control::{Command, iter_commands};

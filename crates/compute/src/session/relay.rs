@@ -12,7 +12,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use waterline_client::gateway::QueueHandle;
-use waterline_client::gateway::dispatch::BatchKind;
+use waterline_ipc::dispatch::BatchKind;
 
 use super::batch::{Batch, MAX_NAME_BYTES, StatementAccess, find_statement, get_message_length};
 use crate::frontend::wire::{FLUSH_MESSAGE, HEADER_BYTES};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::process;
 use tokio_util::task::AbortOnDropHandle;
-use waterline_client::gateway::dispatch::INPUT_PAUSE;
+use waterline_ipc::dispatch::INPUT_PAUSE;
 
 use super::End;
 use crate::frontend::wire::ErrorResponse;

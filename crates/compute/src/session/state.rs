@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use waterline_client::gateway::dispatch::{
+use waterline_ipc::dispatch::{
     BatchKind, Completion, DeferredBegin, MessagePosition, SessionSequences, Settings, StatementBinding, Timeouts,
 };
 use waterline_types::Lsn;

@@ -66,7 +66,7 @@ impl Consensus {
             self.raft.election_elapsed = 0;
             self.has_failed_campaign |= is_candidate;
             self.ballot = Ballot::default();
-            self.draw_election_timeouts();
+            self.randomize_election_timeouts();
             // The library elects a sole member at once, so its campaign starts only after the pre-vote.
             if self.membership.len() == 1 && !self.is_ballot_won() {
                 self.raft.become_pre_candidate();
@@ -113,7 +113,7 @@ impl Consensus {
         self.membership.contains_key(&self.peers[vote.peer_index].name)
     }
 
-    pub(super) fn draw_election_timeouts(&mut self) {
+    pub(super) fn randomize_election_timeouts(&mut self) {
         let election_ticks = self.random.random_range(ELECTION_TICKS..ELECTION_TICKS * 3 / 2);
         self.election_timeouts = (self.random.random_range(LEADERLESS_TICKS), election_ticks);
     }

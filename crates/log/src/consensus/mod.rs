@@ -6,7 +6,7 @@
 //!
 //! A forgotten vote cannot complete a quorum: any majority contains a node that stored the membership entry, and that
 //! node votes only for candidates that had the entry, and so started their campaign after the old incarnation ended.
-//! `docs/log.md` has the full argument.
+//! `docs/internals/log.md` has the full argument.
 //!
 //! This is a state machine without I/O or clocks. The caller delivers ticks and messages, performs the disk writes in
 //! order, and reports them with [`Consensus::confirm_writes`].
@@ -226,7 +226,7 @@ impl Consensus {
             cache_bytes: options.cache_bytes,
             output: ConsensusOutput::default(),
         };
-        consensus.draw_election_timeouts();
+        consensus.randomize_election_timeouts();
         consensus.register_members();
         (0..consensus.peers.len()).for_each(|peer_index| consensus.send(peer_index, PeerMessage::Hello));
         consensus.collect_raft_output();

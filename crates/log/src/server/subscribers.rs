@@ -1,7 +1,7 @@
 //! Streams the changes to rows to the clients that have a row cache.
 //!
 //! The changes are encoded once for all subscribers, and travel in the packets of their receipts, read positions and
-//! heartbeat replies. So a read position arrives after every change that it covers. See journal/leader-packets.md.
+//! heartbeat replies. So a read position arrives after every change that it covers. See journal/decisions/leader-packets.md.
 
 use std::time::{Duration, Instant};
 

@@ -27,7 +27,7 @@ use self::catalog::Segment;
 pub use self::catalog::SegmentCatalog;
 pub use self::segment::get_frame_size;
 use self::segment::{FramePosition, HEADER_BYTES, SegmentHeader};
-pub use self::spare::SparePool;
+pub use self::spare::PreallocatedSegmentPool;
 use self::state_file::StateFile;
 use crate::consensus::{DiskWrite, EntryId, RecoveredLog};
 use crate::entry::{Checkpoint, Entry, append_encoded};
@@ -65,7 +65,7 @@ pub struct LogWriter {
     sole_copy_index: u64,
     is_sole_copy: bool,
     catalog: Arc<SegmentCatalog>,
-    spares: Arc<SparePool>,
+    spares: Arc<PreallocatedSegmentPool>,
     allocator_thread: Option<JoinHandle<()>>,
     last_sequence: u64,
     active: Option<ActiveSegment>,
@@ -102,7 +102,8 @@ impl LogWriter {
         if let Some(parent) = path.canonicalize()?.parent() {
             File::open(parent)?.sync_all()?;
         }
-        let (spares, allocator_thread) = SparePool::open(path, options.segment_bytes, options.max_spare_count)?;
+        let (spares, allocator_thread) =
+            PreallocatedSegmentPool::open(path, options.segment_bytes, options.max_spare_count)?;
         let writer = Self {
             directory_path: path.to_owned(),
             directory,
@@ -126,7 +127,7 @@ impl LogWriter {
         self.catalog.clone()
     }
 
-    pub fn get_spare_pool(&self) -> Arc<SparePool> {
+    pub fn get_segment_pool(&self) -> Arc<PreallocatedSegmentPool> {
         self.spares.clone()
     }
 

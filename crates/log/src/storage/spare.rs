@@ -26,7 +26,7 @@ struct PoolState {
     is_closed: bool,
 }
 
-pub struct SparePool {
+pub struct PreallocatedSegmentPool {
     directory: PathBuf,
     segment_bytes: u64,
     max_spare_count: usize,
@@ -34,7 +34,7 @@ pub struct SparePool {
     changed: Condvar,
 }
 
-impl SparePool {
+impl PreallocatedSegmentPool {
     /// Also starts the thread that keeps one spare ready. It ends after [`Self::close`].
     pub(super) fn open(
         directory: &Path,

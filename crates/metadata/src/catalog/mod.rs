@@ -1,4 +1,4 @@
-//! The read-only Iceberg REST catalog. `docs/analytics.md` describes it for users.
+//! The read-only Iceberg REST catalog. `docs/guide/analytics.md` describes it for users.
 //!
 //! It keeps only caches: a position is part of each request's path, so any metadata node can answer any request.
 //!

@@ -16,7 +16,7 @@ use waterline_columnar::{DataFile, TableFiles};
 use super::{MAX_INPUT_COUNT, Plan, TIER_FAN_IN, get_size_tier};
 
 const FIRST_TIER_BYTES: u64 = 256 * 1024;
-/// With this limit a row is rewritten about as often as by size tiers alone. See journal/steady-state.md.
+/// With this limit a row is rewritten about as often as by size tiers alone. See journal/decisions/steady-state.md.
 const MAX_SMALL_FILE_COUNT: usize = 12;
 const MIN_SMALL_FAN_IN: usize = 3;
 /// Large files of one level are merged where this many contain one key.

@@ -25,16 +25,15 @@
 //!
 //! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 
-mod apply;
-pub mod catalog;
+pub mod apply;
 pub mod locks;
-pub mod past;
+pub mod past_queries;
 pub mod peers;
 mod publish;
-mod release;
-pub mod shared;
+pub mod release;
 mod statements;
 mod statistics;
+pub mod wait_reporter;
 
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr::null_mut;
@@ -43,18 +42,13 @@ use std::sync::atomic::Ordering;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-pub use self::apply::freshness::{check_statement_catalog, get_transaction_catalog_lsn, wait_for_lease_expiry};
 pub use self::apply::launcher::{describe_process, wait_for_latch};
 pub use self::apply::lease_checks::{check_lease, is_catalog_unconfirmed, is_peer_session, wait_for_catalog_lease};
-pub use self::apply::local_snapshots::{align_cached_plan, align_snapshots};
-pub use self::apply::progress::wait_for_schema;
-use self::apply::{build_checks, fixed_catalog, freshness, launcher, lease_checks, local_snapshots, progress};
-pub use self::catalog::store;
+use self::apply::{build_checks, fixed_catalog, launcher, lease_checks};
 pub use self::locks::dependencies::lock_stored_types;
 pub use self::locks::fence::{fence_writers, get_wait_policy};
 pub use self::locks::missed::{check_query_locks, check_relation_lock};
 use self::locks::{advisory, dependencies, fence};
-pub use self::past::exists_at;
 use self::peers::peer_session;
 pub use self::peers::peer_session::serve_peer;
 use self::publish::local_objects;
@@ -65,7 +59,8 @@ pub use self::statements::restarts::{prepare_trigger_call, record_notice};
 pub use self::statements::type_changes::{check_arbiter_index, may_await_rebuild};
 use self::statements::{concurrent_index, concurrent_queues, databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
-use crate::ffi::call_guarded;
+use crate::pg::ffi::call_guarded;
+use crate::transaction::catalog::{freshness, local_snapshots, progress, shared};
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
 
@@ -88,11 +83,11 @@ pub unsafe fn initialize() {
     }
     statements::install_hooks();
     refusals::install_hooks();
-    crate::codec::stable_text::install_hooks();
+    crate::pg::codec::stable_text::install_hooks();
     advisory::install_hooks();
     lease_checks::install_hooks();
     local_snapshots::install_hooks();
-    crate::functions::install_hooks();
+    crate::hooks::functions::install_hooks();
     launcher::register();
     if fixed_catalog::get_catalog_lsn().is_none() {
         statistics::purge::register();
@@ -166,7 +161,7 @@ unsafe extern "C-unwind" fn observe_subtransaction(
     _argument: *mut c_void,
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
-        crate::handle::undo_forwarding(subtransaction);
+        crate::transaction::handle::undo_forwarding(subtransaction);
         remote_dependents::roll_back_changes(subtransaction);
         fence::clear_fenced_tables();
         sequence_rewrite::clear_copied_sequences();
@@ -181,7 +176,7 @@ unsafe extern "C-unwind" fn check_catalog_is_loaded(port: *mut c_void, status: c
         call_guarded!(next_hook(port, status));
     }
     if shared::get_state().freshness.get_synchronized_lsn() == Lsn::ZERO {
-        crate::error::Report::new("57P03", "the compute node is loading its catalog from storage").raise();
+        crate::pg::error::Report::new("57P03", "the compute node is loading its catalog from storage").raise();
     }
     freshness::wait_for_lease();
 }

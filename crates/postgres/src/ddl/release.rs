@@ -6,10 +6,10 @@ use std::ffi::c_void;
 
 use pgrx::{pg_guard, pg_sys};
 
-use crate::ddl::apply::progress;
 use crate::ddl::locks::advisory;
 use crate::ddl::{peers, publish};
-use crate::local::BackendLocal;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::progress;
 
 static IS_REGISTERED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 

@@ -18,7 +18,7 @@ use waterline_types::{ErrorKind, NodeName, Record, Result, error};
 
 pub use self::backup_heartbeat::BackupHeartbeat;
 pub use self::identity::{LogIdentity, list_bound_histories};
-use crate::log::{GetLogStatus, LogRequest, LogStatus, Receipt, Submit, SubmitOnce};
+use crate::log::{GetLogStatus, LogRequest, LogStatus, Submit, SubmitOnce, SubmitResponse};
 use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};
 
@@ -183,7 +183,7 @@ impl LogClient {
 
     /// If a commit with writes fails with `DiskFull`, the log may have no record of it. It can never commit, but the
     /// caller must release its locks, and must not submit it again.
-    pub async fn submit(&self, record: Record) -> Result<Receipt> {
+    pub async fn submit(&self, record: Record) -> Result<SubmitResponse> {
         let (request, deadline) = (SubmitOnce(record), Instant::now() + self.retry_timeout);
         match self.call_node(self.directory.get_leader_index(), &request, deadline).await {
             Err(error) if error.is_retryable() => {

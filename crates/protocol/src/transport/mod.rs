@@ -13,7 +13,7 @@ mod peer;
 mod server;
 mod stream_listener;
 
-pub use frame::{MAX_FRAME_BYTES, Urgency};
+pub use frame::{FlushPolicy, MAX_FRAME_BYTES};
 pub use handshake::{Transport, is_loopback_address};
 pub use peer::{Peer, ReplyStream};
 pub use server::UntypedResponder;

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use waterline_types::{Error, ErrorKind, HistoryId, NodeName, Result, error};
 
-use super::frame::{MAX_FRAME_BYTES, OutputQueue, Urgency};
+use super::frame::{FlushPolicy, MAX_FRAME_BYTES, OutputQueue};
 use super::handshake::HANDSHAKE_TIMEOUT;
 use super::server::ONE_WAY_ID;
 use super::{Call, Service, Transport};
@@ -167,22 +167,22 @@ impl<S: Service> Peer<S> {
         let (connection, (sender, receiver)) = (self.get_connection()?, mpsc::unbounded_channel());
         let request_id = connection.register_call(|calls, id| drop(calls.stream_senders.insert(id, sender)))?;
         let stream = ReplyStream { connection, request_id, receiver, reply_type: PhantomData };
-        stream.connection.output.push_frame(&(request_id, C::NAME_HASH, request), Urgency::Normal).map(|()| stream)
+        stream.connection.output.push_frame(&(request_id, C::NAME_HASH, request), FlushPolicy::Normal).map(|()| stream)
     }
 
     /// Queues a request whose reply is not sent. It never waits for a batch, and is lost if the connection fails.
     pub fn send<C: Call<S>>(&self, request: &C) -> Result<()> {
-        self.send_with_urgency(request, Urgency::Immediate)
+        self.send_with_flush_policy(request, FlushPolicy::Immediate)
     }
 
     /// As [`Self::send`], without a copy of the large ones of `shared_buffers`, which are fields of `request`.
     pub fn send_shared<C: Call<S>>(&self, request: &C, shared_buffers: &[Bytes]) -> Result<()> {
         let frame = (ONE_WAY_ID, C::NAME_HASH, request);
-        self.get_connection()?.output.push_shared_frame(&frame, shared_buffers, Urgency::Immediate)
+        self.get_connection()?.output.push_shared_frame(&frame, shared_buffers, FlushPolicy::Immediate)
     }
 
-    pub fn send_with_urgency<C: Call<S>>(&self, request: &C, urgency: Urgency) -> Result<()> {
-        self.get_connection()?.output.push_frame(&(ONE_WAY_ID, C::NAME_HASH, request), urgency)
+    pub fn send_with_flush_policy<C: Call<S>>(&self, request: &C, flush_policy: FlushPolicy) -> Result<()> {
+        self.get_connection()?.output.push_frame(&(ONE_WAY_ID, C::NAME_HASH, request), flush_policy)
     }
 
     /// Fails all pending calls and closes the connection. After a partition, a new connection recovers sooner than
@@ -198,7 +198,7 @@ impl<S: Service> Peer<S> {
         let (sender, receiver) = oneshot::channel();
         let request_id = connection.register_call(|calls, id| drop(calls.senders.insert(id, sender)))?;
         let call = PendingCall { connection, request_id, receiver };
-        call.connection.output.push_frame(&(request_id, C::NAME_HASH, request), Urgency::Normal)?;
+        call.connection.output.push_frame(&(request_id, C::NAME_HASH, request), FlushPolicy::Normal)?;
         Ok(call)
     }
 

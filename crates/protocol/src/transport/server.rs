@@ -12,7 +12,7 @@ use tokio::io::DuplexStream;
 use tokio::net::{TcpListener, TcpStream};
 use waterline_types::{Error, Result, error};
 
-use super::frame::{FrameReader, MAX_FRAME_BYTES, OutputQueue, Urgency};
+use super::frame::{FlushPolicy, FrameReader, MAX_FRAME_BYTES, OutputQueue};
 use super::handshake::{HANDSHAKE_TIMEOUT, Stream};
 use super::{Service, Transport};
 
@@ -37,12 +37,12 @@ impl UntypedResponder {
         &mut self,
         result: Result<R>,
         shared_buffers: &[Bytes],
-        urgency: Urgency,
+        flush_policy: FlushPolicy,
     ) -> Option<Arc<OutputQueue>> {
         let request_id = std::mem::replace(&mut self.request_id, ONE_WAY_ID);
         let output = self.output.upgrade().filter(|_| request_id != ONE_WAY_ID)?;
-        if let Err(error) = output.push_shared_frame(&(request_id, result), shared_buffers, urgency) {
-            output.push_frame(&(request_id, Err::<(), _>(error)), urgency).expect("an error fits in a frame");
+        if let Err(error) = output.push_shared_frame(&(request_id, result), shared_buffers, flush_policy) {
+            output.push_frame(&(request_id, Err::<(), _>(error)), flush_policy).expect("an error fits in a frame");
         }
         Some(output)
     }
@@ -51,7 +51,7 @@ impl UntypedResponder {
 impl Drop for UntypedResponder {
     fn drop(&mut self) {
         if self.request_id != ONE_WAY_ID {
-            self.send::<()>(Err(error!(Unavailable, "the node dropped the request")), &[], Urgency::Normal);
+            self.send::<()>(Err(error!(Unavailable, "the node dropped the request")), &[], FlushPolicy::Normal);
         }
     }
 }
@@ -62,7 +62,7 @@ pub struct ReplyBatch(Vec<Arc<OutputQueue>>);
 
 impl ReplyBatch {
     pub fn add_reply<R: Serialize>(&mut self, mut responder: Responder<R>, result: Result<R>) {
-        self.0.extend(responder.inner.send(result, &[], Urgency::Deferred));
+        self.0.extend(responder.inner.send(result, &[], FlushPolicy::Deferred));
     }
 }
 
@@ -80,32 +80,32 @@ pub struct Responder<R> {
 
 impl<R: Serialize> Responder<R> {
     pub fn send(mut self, result: Result<R>) {
-        self.inner.send(result, &[], Urgency::Normal);
+        self.inner.send(result, &[], FlushPolicy::Normal);
     }
 
     /// As [`Self::send`], without a copy of the large ones of `shared_buffers`, which are fields of `reply`.
     pub fn send_shared(mut self, reply: &R, shared_buffers: &[Bytes]) {
-        self.inner.send(Ok(reply), shared_buffers, Urgency::Normal);
+        self.inner.send(Ok(reply), shared_buffers, FlushPolicy::Normal);
     }
 
     /// The same for [`Self::send_partial`].
     pub fn send_shared_partial(&self, reply: &R, shared_buffers: &[Bytes]) -> Result<()> {
-        self.push_partial(reply, shared_buffers, Urgency::Normal)
+        self.push_partial(reply, shared_buffers, FlushPolicy::Normal)
     }
 
     /// Sends one of the replies to a [`Peer::call_stream`](super::Peer::call_stream). [`Self::send`] sends the last.
     pub fn send_partial(&self, reply: &R) -> Result<()> {
-        self.push_partial(reply, &[], Urgency::Normal)
+        self.push_partial(reply, &[], FlushPolicy::Normal)
     }
 
     /// As [`Self::send_partial`], but costs no packet: `reply` waits for the connection's next reply, and precedes it.
     pub fn defer_partial(&self, reply: &R) -> Result<()> {
-        self.push_partial(reply, &[], Urgency::Deferred)
+        self.push_partial(reply, &[], FlushPolicy::Deferred)
     }
 
-    fn push_partial(&self, reply: &R, shared_buffers: &[Bytes], urgency: Urgency) -> Result<()> {
+    fn push_partial(&self, reply: &R, shared_buffers: &[Bytes], flush_policy: FlushPolicy) -> Result<()> {
         let output = self.inner.output.upgrade().ok_or_else(|| error!(Unavailable, "connection closed"))?;
-        output.push_shared_frame(&(self.inner.request_id, Ok::<_, Error>(reply)), shared_buffers, urgency)
+        output.push_shared_frame(&(self.inner.request_id, Ok::<_, Error>(reply)), shared_buffers, flush_policy)
     }
 
     pub fn is_disconnected(&self) -> bool {

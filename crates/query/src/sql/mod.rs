@@ -1,7 +1,7 @@
 //! Binds PostgreSQL's parse tree to a DataFusion plan, by PostgreSQL's rules for names and types.
 //!
 //! DataFusion sees only relational operators, comparisons of equal types, `CASE`, and calls of `waterline_scalar`.
-//! Whatever the binder does not handle is refused. See `journal/query-binder.md`.
+//! Whatever the binder does not handle is refused. See `journal/decisions/query-binder.md`.
 //!
 //! Every column of the plan has a name that is unique in the statement.
 

@@ -102,7 +102,7 @@ impl DataMerge {
     }
 
     /// Maps the inputs' deletes that `manifest` has gained since the last call to the outputs.
-    pub async fn carry_deletes(&mut self, target: &TargetStore, manifest: &Manifest) -> Result<()> {
+    pub async fn remap_deletes(&mut self, target: &TargetStore, manifest: &Manifest) -> Result<()> {
         let files = get_table_files(manifest, self.table)?;
         get_inputs(files.get_data_files(), &self.inputs)?;
         if let Some(id) = self.inputs.iter().find(|&&id| files.has_key_deletes(id)) {

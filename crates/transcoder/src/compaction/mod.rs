@@ -34,7 +34,7 @@ impl Merge {
     /// Fails with `Canceled` if `manifest` lacks an input.
     async fn rebase_onto(mut self, target: &TargetStore, manifest: &Manifest) -> Result<Self> {
         match &mut self {
-            Self::Data(merge) => merge.carry_deletes(target, manifest).await?,
+            Self::Data(merge) => merge.remap_deletes(target, manifest).await?,
             Self::Deletes(edit) => {
                 drop(get_inputs(get_table_files(manifest, edit.table)?.get_delete_files(), &edit.inputs)?)
             }

@@ -145,7 +145,7 @@ impl Fixture {
         let edit = match job {
             RunningJob::Deletes(edit) => edit.clone(),
             RunningJob::Data(merge) => {
-                self.runtime.block_on(merge.carry_deletes(&self.target, &self.get_head()))?;
+                self.runtime.block_on(merge.remap_deletes(&self.target, &self.get_head()))?;
                 self.runtime.block_on(merge.build_edit(&self.target))?
             }
         };

@@ -26,8 +26,8 @@ const ROW_CACHE_BYTES: u64 = 64 << 10;
 
 /// Must finish before a client starts.
 pub async fn create_table(host: &Host) {
-    let receipt = host.submit_record(Record::OpenSession { client_name: host.name.to_string() }).await;
-    let session = SessionId(receipt.expect("a session always opens").lsn.0);
+    let response = host.submit_record(Record::OpenSession { client_name: host.name.to_string() }).await;
+    let session = SessionId(response.expect("a session always opens").lsn.0);
     let table =
         TableDescriptor { id: TABLE, columns: vec![Column::new("value", ColumnType::Binary)], ..Default::default() };
     let transaction = TransactionId { session, slot: 0, sequence: 1 };

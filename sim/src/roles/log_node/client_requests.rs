@@ -1,7 +1,7 @@
 //! The requests of the production client. A planted fault of the client is a change to one of these messages.
 
 use waterline_log::node::Attempt;
-use waterline_protocol::log::{LogRequest, ReadQuorum, Receipt};
+use waterline_protocol::log::{LogRequest, ReadQuorum, SubmitResponse};
 use waterline_protocol::transport::Responder;
 use waterline_types::Record;
 
@@ -57,17 +57,17 @@ impl LogProcess {
         }
     }
 
-    fn submit_record(&mut self, mut record: Record, attempt: Attempt, responder: Responder<Receipt>) {
+    fn submit_record(&mut self, mut record: Record, attempt: Attempt, responder: Responder<SubmitResponse>) {
         match (&mut record, self.host.world.planted_fault) {
             (Record::Commit(commit), Some(PlantedFault::IgnorePredecessor)) => commit.predecessor = None,
             (Record::Commit(commit), Some(PlantedFault::IgnoreRevocation)) => {
-                commit.footprint.iter_mut().for_each(|footprint| footprint.reservations.clear());
+                commit.validation_set.iter_mut().for_each(|validation_set| validation_set.reservations.clear());
             }
             (Record::Commit(commit), Some(PlantedFault::SkipIncrementRebase)) => {
-                commit.footprint.iter_mut().for_each(|footprint| footprint.increments.clear());
+                commit.validation_set.iter_mut().for_each(|validation_set| validation_set.increments.clear());
             }
             (Record::Commit(commit), Some(PlantedFault::OmitCachedRead)) => {
-                commit.footprint.iter_mut().for_each(|footprint| footprint.cached_reads = None);
+                commit.validation_set.iter_mut().for_each(|validation_set| validation_set.cached_reads = None);
             }
             _ => {}
         }

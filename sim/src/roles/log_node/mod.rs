@@ -15,7 +15,7 @@ use waterline_log::node::{
 use waterline_log::{Feed, Subscribers};
 use waterline_protocol::batch::Compression;
 use waterline_protocol::batch::{PlainBatch, decode_batch};
-use waterline_protocol::log::{LeaderPosition, Receipt};
+use waterline_protocol::log::{LeaderPosition, SubmitResponse};
 use waterline_types::{ControlState, Lsn, NodeName, Result, error};
 
 use crate::clock::run_at_time;
@@ -26,7 +26,7 @@ use crate::{PlantedFault, Scenario};
 
 const MAX_FETCH_RECORD_COUNT: usize = 200;
 
-type ReceiptCallback = Box<dyn FnOnce(Result<Receipt>)>;
+type SubmitCallback = Box<dyn FnOnce(Result<SubmitResponse>)>;
 type ReadCallback = Box<dyn FnOnce(Result<(&ControlState, LeaderPosition)>)>;
 
 #[derive(Clone)]
@@ -39,7 +39,7 @@ pub struct LogSettings {
 
 pub struct LogProcess {
     host: Host,
-    pub node: LogNode<ReceiptCallback, ReadCallback>,
+    pub node: LogNode<SubmitCallback, ReadCallback>,
     subscribers: Subscribers,
     feed: Feed,
     /// Their clients ask the followers for the confirmation.
@@ -181,14 +181,14 @@ impl LogProcess {
                 node.receive(envelope).unwrap_or_else(|cause| panic!("lost record: {cause}"))
             }
             Request::Submit(record, attempt) => {
-                node.submit(Box::new(|result| responder.send(result.map(Reply::Receipt))), record, attempt);
+                node.submit(Box::new(|result| responder.send(result.map(Reply::SubmitResponse))), record, attempt);
             }
             Request::GetLayout => node.request_read(Box::new(|result| {
                 responder.send(result.map(|(state, _)| Reply::Layout(state.lsn, Rc::new(state.layout.clone()))));
             })),
             Request::NodeHeartbeat(heartbeat) => responder.send(node.record_heartbeat(heartbeat).map(|_| Reply::Done)),
             Request::ChangeMembership(change) => responder.send(self.change_membership(&change).map(|()| Reply::Done)),
-            Request::HandOver(name) => responder.send(node.hand_over(&name).map(|()| Reply::Done)),
+            Request::DrainNode(name) => responder.send(node.hand_over(&name).map(|()| Reply::Done)),
             Request::Fetch(after) => self.waiting_fetches.push((after, responder)),
             _ => unreachable!("not a request for a log node"),
         }
@@ -221,7 +221,7 @@ impl LogProcess {
             drop(self.host.send_request(&to, Request::Replicate(envelope)));
         }
         run_at_time(world.get_now_us(), || self.subscribers.publish_changes(&mut self.node));
-        output.receipts.into_iter().for_each(|(callback, result)| callback(result));
+        output.responses.into_iter().for_each(|(callback, result)| callback(result));
         output.failed_reads.into_iter().for_each(|(callback, error)| callback(Err(error)));
         let leadership = if self.unconfirmed_reads.is_empty() { Ok(()) } else { self.node.check_leadership() };
         let node = &self.node;

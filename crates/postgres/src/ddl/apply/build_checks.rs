@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_sys};
 use waterline_types::{Result, error};
 
-use crate::ddl::catalog::store;
-use crate::ddl::catalog::to_string;
-use crate::ddl::shared::get_setting;
-use crate::error::Report;
-use crate::ffi::call_guarded;
+use crate::pg::error::Report;
+use crate::pg::ffi::call_guarded;
+use crate::transaction::catalog::shared::get_setting;
+use crate::transaction::catalog::{store, to_string};
 
 /// The extension uses private state of PostgreSQL, which a minor version may change.
 const TESTED_VERSIONS: [&str; 1] = ["18.6"];

@@ -8,10 +8,10 @@ use waterline_types::schema::IndexCoverage;
 use waterline_types::{ControlState, Result, SqlType, TableDescriptor};
 
 use super::sql_types::add_sql_types;
-use crate::ddl::catalog::store::{self, Storage};
-use crate::ddl::catalog::{self, OpenRelation, scan_catalog, to_string};
 use crate::ddl::publish::descriptors::get_concurrent_change;
-use crate::ddl::shared::get_state;
+use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::store::{self, Storage};
+use crate::transaction::catalog::{self, OpenRelation, scan_catalog, to_string};
 
 /// Returns false if the descriptors of the current database may still be outdated. A head above the local catalog means that
 /// another node has corrected them, since none serves clients before.

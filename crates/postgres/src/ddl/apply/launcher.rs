@@ -9,17 +9,17 @@ use std::time::{Duration, Instant};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid};
-use waterline_client::gateway::block_on;
+use waterline_ipc::block_on;
 use waterline_types::process_name::get_node_name;
 use waterline_types::{Lsn, Record, Result, error};
 
-use super::{build_checks, descriptor_upgrade, fixed_catalog, progress};
-use crate::ddl::catalog::object_ids;
-use crate::ddl::catalog::store::{self, HistoryEntry, try_run_separately};
+use super::{build_checks, descriptor_upgrade, fixed_catalog};
 use crate::ddl::peers::{liveness, nodes};
-use crate::ddl::shared::{get_state, request_rebuild};
 use crate::ddl::statements::databases::TEMPLATE0_OID;
 use crate::ddl::{apply, locks};
+use crate::transaction::catalog::shared::{get_state, request_rebuild};
+use crate::transaction::catalog::store::{self, HistoryEntry, try_run_separately};
+use crate::transaction::catalog::{object_ids, progress};
 
 /// The supervisor reads these two files in the data directory.
 const READY_FILE: &str = "waterline.ready";

@@ -8,11 +8,11 @@ use std::cell::Cell;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::freshness;
-use crate::ddl::shared::get_state;
-use crate::error::encode_sqlstate;
-use crate::ffi::call_guarded;
-use crate::local::BackendLocal;
+use crate::pg::error::encode_sqlstate;
+use crate::pg::ffi::call_guarded;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::freshness;
+use crate::transaction::catalog::shared::get_state;
 
 /// The node had its lease when the message arrived. Always false in a dedicated backend, which reads its socket itself.
 static HAD_LEASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
@@ -38,7 +38,7 @@ pub unsafe fn wait_for_catalog_lease() {
 /// Returns whether a message has arrived that `wait_for_catalog_lease` has not covered.
 #[inline]
 fn observe_new_input() -> bool {
-    let has_new_input = crate::pool::take_new_input_flag();
+    let has_new_input = crate::session::pool::take_new_input_flag();
     HAD_LEASE.set(HAD_LEASE.get() && !has_new_input);
     has_new_input
 }
@@ -60,24 +60,24 @@ pub unsafe fn is_peer_session() -> bool {
 /// Returns whether the current message found no lease and has yet to pass its check, or began on an outdated catalog.
 pub unsafe fn is_catalog_unconfirmed() -> bool {
     let found_no_lease =
-        crate::pool::is_pooled() || WAITED_TIMESTAMP.get() == pg_sys::GetCurrentStatementStartTimestamp();
+        crate::session::pool::is_pooled() || WAITED_TIMESTAMP.get() == pg_sys::GetCurrentStatementStartTimestamp();
     found_no_lease && is_unchecked() || freshness::find_change_missed_by_statement().is_some()
 }
 
 /// Must run before a statement or a function call has an effect or a result. `utility_statement` is null for any other.
 #[inline]
 pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
-    crate::pool::refusal::check_refusal(utility_statement);
+    crate::session::pool::refusal::check_refusal(utility_statement);
     if observe_new_input() {
-        crate::pool::begin_unflushed_message();
+        crate::session::pool::begin_unflushed_message();
     }
     if is_unchecked() && utility_statement.as_ref().is_none_or(|node| node.type_ != pg_sys::NodeTag::T_TransactionStmt)
     {
         if !get_state().freshness.has_lease() {
             WAITED_TIMESTAMP.set(pg_sys::GetCurrentStatementStartTimestamp());
-            crate::pool::interrupts::check_statement_start(utility_statement);
+            crate::session::pool::interrupts::check_statement_start(utility_statement);
             freshness::wait_for_confirmation();
-            crate::pool::interrupts::record_timed_wait();
+            crate::session::pool::interrupts::record_timed_wait();
             pg_sys::AcceptInvalidationMessages();
         }
         freshness::check_statement_catalog();

@@ -3,11 +3,8 @@
 pub mod build_checks;
 mod descriptor_upgrade;
 pub mod fixed_catalog;
-pub mod freshness;
 pub mod launcher;
 pub mod lease_checks;
-pub mod local_snapshots;
-pub mod progress;
 pub mod sql_types;
 pub mod temporary_children;
 pub mod temporary_dependents;
@@ -21,15 +18,15 @@ use std::sync::atomic::Ordering;
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_database, Oid};
 use waterline_types::{Lsn, error};
 
-use crate::ddl::catalog::store::{self, HistoryEntry};
-use crate::ddl::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange, get_form};
 use crate::ddl::locks::APPLY_LOCK;
 use crate::ddl::locks::order::acquire_locks;
-use crate::ddl::shared::get_state;
 use crate::ddl::statements::databases;
 use crate::ddl::statements::type_changes::check_temporary_values;
 use crate::ddl::statistics;
-use crate::ffi::with_temporary_context;
+use crate::pg::ffi::with_temporary_context;
+use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::store::{self, HistoryEntry};
+use crate::transaction::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange, get_form, progress};
 
 /// Applies the entry `version`, which is visible at `lsn`, in the current transaction. Returns false if the entry
 /// belongs to another database.
@@ -79,7 +76,7 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
         set_login_trigger_flag();
     }
     for sequence in new_sequences {
-        crate::sequence::create_page(OpenRelation::open(sequence, pg_sys::AccessShareLock).0);
+        crate::access::sequence::create_page(OpenRelation::open(sequence, pg_sys::AccessShareLock).0);
     }
     statistics::record_applied_statistics(entry);
     for &relation in &entry.invalidated_relations {

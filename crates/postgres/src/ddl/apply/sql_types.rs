@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 
 use pgrx::pg_sys::{self, Oid};
-use waterline_client::gateway::block_on;
+use waterline_ipc::block_on;
 use waterline_types::{SqlType, TableDescriptor};
 
-use crate::codec::key::{get_collation_order, is_builtin_c_utf8};
-use crate::ddl::catalog::store;
-use crate::ddl::catalog::{OpenRelation, list_databases, to_string};
-use crate::ffi::get_attributes;
-use crate::relation::{get_storage_id, is_stored};
+use crate::access::relation::{get_storage_id, is_stored};
+use crate::pg::codec::key::{get_collation_order, is_builtin_c_utf8};
+use crate::pg::ffi::get_attributes;
+use crate::transaction::catalog::{OpenRelation, list_databases, store, to_string};
 
 pub unsafe fn add_sql_types(relation: &OpenRelation, descriptor: &mut TableDescriptor) {
     let key_index = OpenRelation::try_open(pg_sys::RelationGetPrimaryKeyIndex(relation.0, false), pg_sys::NoLock);

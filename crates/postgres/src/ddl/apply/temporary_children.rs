@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use pgrx::pg_sys::{self, FormData_pg_attribute, Oid};
 
 use super::temporary_sessions::reject_temporary_table;
-use crate::ddl::catalog::{self, Catalog, OpenRelation, RowChange, get_form, to_string};
 use crate::ddl::statements::partitions::iter_inheritors;
-use crate::ffi::get_attributes;
+use crate::pg::ffi::get_attributes;
+use crate::transaction::catalog::{self, Catalog, OpenRelation, RowChange, get_form, to_string};
 
 pub unsafe fn is_temporary(relation: Oid) -> bool {
     pg_sys::isAnyTempNamespace(pg_sys::get_rel_namespace(relation))

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use super::temporary_owners::OwnerChange;
 use super::temporary_sessions::reject_temporary_object;
 use super::{temporary_children, temporary_owners};
-use crate::ddl::catalog::{self, Catalog, DependencyForm, RowChange, get_form, to_string};
 use crate::ddl::locks::HeldLock;
 use crate::ddl::statements::type_changes::{has_same_type, list_temporary_users};
-use crate::local::BackendLocal;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::{self, Catalog, DependencyForm, RowChange, get_form, to_string};
 
 /// The temporary objects that the served transaction has dropped by CASCADE or DROP OWNED, and that exist until its entry is
 /// applied. Each has the index of that request.

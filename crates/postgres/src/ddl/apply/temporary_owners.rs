@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::temporary_dependents::{CatalogObject, drop_cascaded_objects};
 use super::temporary_sessions::{reject_object_in_database, reject_temporary_object};
-use crate::ddl::catalog::{self, OpenRelation, build_oid_key, get_form, to_string};
-use crate::ffi::call_guarded;
-use crate::local::BackendLocal;
+use crate::pg::ffi::call_guarded;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::{self, OpenRelation, build_oid_key, get_form, to_string};
 
 const SHARED_DEPEND_REFERENCE_INDEX: u32 = 1233;
 const OWNER_DEPENDENCY: u8 = b'o';

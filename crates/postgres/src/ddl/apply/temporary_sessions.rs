@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use pgrx::pg_sys::{self, Oid};
 
 use super::temporary_dependents::CatalogObject;
-use crate::ddl::catalog::to_string;
-use crate::error::Report;
-use crate::local::BackendLocal;
+use crate::pg::error::Report;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::to_string;
 
 /// The pid of each backend that conflicts with the entry being applied, and the first conflict's message.
 static CONFLICTING_BACKENDS: BackendLocal<RefCell<BTreeMap<i32, String>>> =

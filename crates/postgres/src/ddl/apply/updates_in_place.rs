@@ -7,7 +7,7 @@
 use pgrx::pg_sys::{self, FormData_pg_class, Oid};
 use serde::{Deserialize, Serialize};
 
-use crate::ddl::catalog::{CLASS, CLASS_OID_INDEX, OpenRelation, build_oid_key, get_form};
+use crate::transaction::catalog::{CLASS, CLASS_OID_INDEX, OpenRelation, build_oid_key, get_form};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UpdateInPlace {

@@ -14,20 +14,20 @@ use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
-use waterline_client::gateway::block_on;
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_ipc::block_on;
+use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::{Error, ErrorKind, Result, ShardId, ShardSet, TableId};
 
 use super::fence::{LockKind, get_wait_policy};
-use crate::barrier::{SideEffect, prepare_side_effect, prepare_wait};
-use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
-use crate::ddl::catalog::store::{self, Storage};
 use crate::ddl::publish::capture;
-use crate::error::{OrRaise, Report};
-use crate::ffi::call_guarded;
-use crate::local::BackendLocal;
-use crate::pool::interrupts::with_statement_timeout;
+use crate::pg::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
+use crate::pg::error::{OrRaise, Report};
+use crate::pg::ffi::call_guarded;
+use crate::pg::local::BackendLocal;
+use crate::session::pool::interrupts::with_statement_timeout;
 use crate::transaction;
+use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
+use crate::transaction::catalog::store::{self, Storage};
 
 /// The OID and the C symbol of each function. The symbol says what the function does.
 const FUNCTIONS: [(u32, &CStr); 21] = [
@@ -200,7 +200,7 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
         }
     };
     // The next statement must see what the previous holder committed.
-    crate::snapshot::discard_position();
+    crate::transaction::snapshot::discard_position();
     super::count_cluster_lock();
     result
 }
@@ -231,7 +231,7 @@ unsafe fn check_locks_before_release() {
         && !locks.is_empty()
         // DDL writes to storage only at its commit.
         && (has_writes() || capture::may_have_changes())
-        && let Err(error) = block_on(storage.get_lock_proof(collect_shards(locks)))
+        && let Err(error) = block_on(storage.get_lock_dependency(collect_shards(locks)))
     {
         LOSS_ERROR.replace(Some(error));
     }
@@ -254,7 +254,7 @@ pub unsafe fn require_held_locks() {
         && !locks.is_empty()
         && (has_writes() || HAS_RUN_QUERY.get() && !HAS_UNLOCKED.get())
     {
-        let mut fetch_proof = || block_on(storage.get_lock_proof(collect_shards(locks)));
+        let mut fetch_proof = || block_on(storage.get_lock_dependency(collect_shards(locks)));
         // Without writes, the proof only validates the statement's result.
         let proof = if has_writes() { fetch_proof() } else { with_statement_timeout(fetch_proof) };
         let proof = proof.unwrap_or_else(|error| raise_lost_locks(error));

@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use pgrx::pg_sys::{self, Oid};
 
-use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation};
 use crate::ddl::locks::{self, HeldLock};
-use crate::ffi::get_attributes;
-use crate::local::BackendLocal;
+use crate::pg::ffi::get_attributes;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::{self, FIRST_USER_OID, OpenRelation};
 
 /// The catalogs and OIDs of the created or altered objects whose dependencies have not been read yet.
 static CHANGED_OBJECTS: BackendLocal<RefCell<Vec<(Oid, Oid)>>> = BackendLocal::new(RefCell::new(Vec::new()));

@@ -6,21 +6,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pgrx::pg_sys::{self, FormData_pg_class, Oid};
-use waterline_client::gateway::block_on;
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_ipc::block_on;
+use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::record::CatalogChange;
 use waterline_types::{ErrorKind, TableId};
 
-use crate::ddl::catalog::store::{self, LOCKS};
-use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage, to_string};
+use crate::access::executor::{StatementKind, get_statement_kind};
+use crate::access::relation::get_storage_id;
 use crate::ddl::locks::missed;
 use crate::ddl::publish::capture;
 use crate::ddl::{locks, peers, statements};
-use crate::error::Report;
-use crate::executor::{StatementKind, get_statement_kind};
-use crate::local::BackendLocal;
-use crate::relation::get_storage_id;
-use crate::{settings, snapshot, transaction};
+use crate::pg::error::Report;
+use crate::pg::local::BackendLocal;
+use crate::pg::settings;
+use crate::transaction::catalog::store::{self, LOCKS};
+use crate::transaction::catalog::{OpenRelation, get_form, has_new_storage, to_string};
+use crate::transaction::{self, snapshot};
 
 const FIRST_QUEUE_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(20);
 

@@ -15,20 +15,21 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use pgrx::pg_sys;
-use waterline_client::gateway::block_on;
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_ipc::block_on;
+use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::{ErrorKind, Result};
 
 use super::fence::{LockKind, get_wait_policy, raise_lock_refusal, try_lock_keys};
 use super::{HeldLock, list_dml_locks};
-use crate::barrier::{SideEffect, prepare_side_effect};
-use crate::ddl::apply::freshness;
-use crate::ddl::catalog::store::{self, LOCKS};
 use crate::ddl::peers::{self, peer_session};
-use crate::ddl::shared::get_state;
-use crate::error::Report;
-use crate::local::BackendLocal;
-use crate::{ffi, lock_releases, parallel, snapshot, transaction};
+use crate::pg::error::Report;
+use crate::pg::ffi;
+use crate::pg::local::BackendLocal;
+use crate::transaction::barrier::{SideEffect, prepare_side_effect};
+use crate::transaction::catalog::freshness;
+use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::store::{self, LOCKS};
+use crate::transaction::{self, lock_releases, parallel, snapshot};
 
 /// All zeros is the initial state, in which locks may have been missed.
 pub struct MissedLocks {

@@ -16,10 +16,10 @@ use std::ops::RangeInclusive;
 use pgrx::pg_sys::{self, LockTagType};
 use serde::{Deserialize, Serialize};
 
-use crate::ddl::catalog::{FIRST_USER_OID, NAMESPACE};
 use crate::ddl::peers;
 use crate::ddl::publish::local_objects::is_local_object;
-use crate::local::BackendLocal;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::{FIRST_USER_OID, NAMESPACE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HeldLock {

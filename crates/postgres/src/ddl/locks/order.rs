@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use pgrx::pg_sys;
 
 use super::HeldLock;
-use crate::local::BackendLocal;
+use crate::pg::local::BackendLocal;
 
 const MAX_CONTENDED_COUNT: usize = 64;
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use pgrx::pg_sys;
 
-use crate::ddl::catalog::to_string;
+use crate::transaction::catalog::to_string;
 
 const CONNECTION_BAD: c_int = 1;
 const POLLING_READING: c_int = 1;

@@ -6,15 +6,15 @@
 use std::cell::{Cell, RefCell};
 use std::sync::atomic::Ordering::SeqCst;
 
-use waterline_client::gateway::block_on;
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_ipc::block_on;
+use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::{ErrorKind, Result};
 
-use crate::ddl::catalog::store::{self, LOCKS, Storage};
 use crate::ddl::locks::fence::LockKind;
-use crate::ddl::shared::get_state;
-use crate::local::BackendLocal;
+use crate::pg::local::BackendLocal;
 use crate::transaction;
+use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::store::{self, LOCKS, Storage};
 
 /// The token of the current transaction.
 static TOKEN: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));

@@ -25,13 +25,13 @@ use waterline_types::{ClusterId, Lsn, SequenceId};
 use self::libpq::{Failure, PeerConnection};
 use self::nodes::Node;
 use crate::ddl::apply::temporary_dependents::StatementChanges;
-use crate::ddl::catalog::store::{self, HistoryEntry};
-use crate::ddl::catalog::to_string;
 use crate::ddl::locks::{HeldLock, TopOwnerScope};
 use crate::ddl::statements::{remote_dependents, restarts};
-use crate::error::{OrRaise, Report};
-use crate::local::BackendLocal;
-use crate::settings;
+use crate::pg::error::{OrRaise, Report};
+use crate::pg::local::BackendLocal;
+use crate::pg::settings;
+use crate::transaction::catalog::store::{self, HistoryEntry};
+use crate::transaction::catalog::to_string;
 
 pub const PEER_ROLE: &CStr = c"pg_waterline_peer";
 /// Marks a backend that waits for another node.

@@ -6,14 +6,14 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
-use waterline_client::gateway::block_on;
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_ipc::block_on;
+use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::process_name::{format_process_name, get_node_name};
 use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterId, KeyBuilder, KeyRange, Result, SortOrder, error};
 
-use crate::ddl::catalog::store::{self, NODES, Storage, try_run_separately};
-use crate::ddl::shared::{PeerTransaction, get_setting, get_state};
+use crate::transaction::catalog::shared::{PeerTransaction, get_setting, get_state};
+use crate::transaction::catalog::store::{self, NODES, Storage, try_run_separately};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {

@@ -3,20 +3,19 @@
 use std::cell::Cell;
 
 use pgrx::pg_sys::{self, Datum};
-use waterline_client::gateway::block_on;
+use waterline_ipc::block_on;
 
 use super::{nodes, wait_deadline};
 use crate::ddl::apply;
-use crate::ddl::apply::progress;
-use crate::ddl::catalog::store;
 use crate::ddl::locks::order::acquire_locks;
 use crate::ddl::locks::{APPLY_LOCK, TopOwnerScope};
 use crate::ddl::peers::PeerRequest;
-use crate::ddl::shared::get_state;
-use crate::error::OrRaise;
-use crate::ffi::get_varlena_bytes;
-use crate::local::BackendLocal;
-use crate::sessions::databases;
+use crate::pg::error::OrRaise;
+use crate::pg::ffi::get_varlena_bytes;
+use crate::pg::local::BackendLocal;
+use crate::session::databases;
+use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::{progress, store};
 
 /// Whether the current transaction serves another node.
 static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));

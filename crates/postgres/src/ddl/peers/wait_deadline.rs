@@ -11,11 +11,11 @@ use std::time::Duration;
 use pgrx::pg_sys;
 
 use super::nodes::find_peer_transaction;
-use crate::ddl::shared::{PeerTransaction, get_state};
-use crate::error::Report;
-use crate::local::BackendLocal;
-use crate::pool::interrupts::disable_timeout;
-use crate::waits;
+use crate::pg::error::Report;
+use crate::pg::local::BackendLocal;
+use crate::session::pool::interrupts::disable_timeout;
+use crate::transaction::catalog::shared::{PeerTransaction, get_state};
+use crate::transaction::waits;
 
 const CHECK_INTERVAL_MS: c_int = 10;
 

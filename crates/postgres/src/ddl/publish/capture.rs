@@ -8,11 +8,11 @@ use std::cell::Cell;
 
 use pgrx::pg_sys;
 
-use crate::ddl::catalog::{
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::{
     CLASS, CLASS_OID_INDEX, Catalog, OpenRelation, build_oid_key, get_catalog_oids, iter_page_tuples,
     scan_catalog_with_snapshot,
 };
-use crate::local::BackendLocal;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RowState {

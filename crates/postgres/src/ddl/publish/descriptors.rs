@@ -10,10 +10,12 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{SequenceId, TableDescriptor, TableId};
 
 use super::capture::{CapturedCatalog, CapturedRow, RowState};
-use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, has_new_storage, scan_catalog, to_string};
+use crate::access::relation::{describe_relation, is_stored};
 use crate::ddl::statements::partitions::{self, InheritanceForm, StoredTables};
-use crate::error::raise_unsupported;
-use crate::relation::{describe_relation, is_stored};
+use crate::pg::error::raise_unsupported;
+use crate::transaction::catalog::{
+    self, FIRST_USER_OID, OpenRelation, get_form, has_new_storage, scan_catalog, to_string,
+};
 
 pub fn get_storage_id(class: &FormData_pg_class) -> Option<u32> {
     let id = if class.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE { class.oid } else { class.relfilenode };
@@ -135,14 +137,14 @@ unsafe fn get_put_change(relation: &OpenRelation, stored_tables: &StoredTables) 
     let id = get_storage_id(class).filter(|_| class.relpersistence as u8 != pg_sys::RELPERSISTENCE_TEMP)?;
     match class.relkind as u8 {
         pg_sys::RELKIND_SEQUENCE => {
-            let state = has_new_storage(relation.0).then(|| crate::sequence::read_page(relation.0))?;
+            let state = has_new_storage(relation.0).then(|| crate::access::sequence::read_page(relation.0))?;
             return Some(CatalogChange::SetSequence(SequenceId(id), state));
         }
         pg_sys::RELKIND_RELATION | pg_sys::RELKIND_MATVIEW if !is_stored(relation.0) => {
             raise_unsupported("a permanent table with another access method", "Omit the USING clause.")
         }
         // CREATE INDEX CONCURRENTLY commits the index before its build could refuse it.
-        pg_sys::RELKIND_INDEX => _ = crate::index::describe_columns(relation.0),
+        pg_sys::RELKIND_INDEX => _ = crate::access::index::describe_columns(relation.0),
         _ => {}
     }
     let has_parent = class.relkind as u8 != pg_sys::RELKIND_INDEX

@@ -10,10 +10,10 @@ use std::ffi::CStr;
 use pgrx::pg_sys;
 
 use super::capture::{CapturedCatalog, RowState};
-use crate::ddl::catalog::{self, Catalog, FIRST_USER_OID, get_form};
-use crate::error::raise_unsupported;
-use crate::ffi::get_varlena_bytes;
-use crate::local::BackendLocal;
+use crate::pg::error::raise_unsupported;
+use crate::pg::ffi::get_varlena_bytes;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::{self, Catalog, FIRST_USER_OID, get_form};
 
 const DEPEND_REFERENCED_OID_COLUMN: usize = 4;
 

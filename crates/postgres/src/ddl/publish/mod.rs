@@ -14,25 +14,25 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use pgrx::pg_sys;
-use waterline_client::gateway::block_on;
+use waterline_ipc::block_on;
 use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, error};
 
 use self::capture::{CapturedCatalog, RowState};
 use crate::ddl::apply::updates_in_place::UpdateInPlace;
-use crate::ddl::apply::{freshness, progress};
-use crate::ddl::catalog::object_ids;
-use crate::ddl::catalog::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
-use crate::ddl::catalog::{self, Catalog, FIRST_USER_OID, RowChange, get_form};
 use crate::ddl::locks::dependencies;
 use crate::ddl::locks::{self, APPLY_LOCK, HeldLock};
 use crate::ddl::peers::{self, PeerRequest};
-use crate::ddl::shared::get_state;
 use crate::ddl::statements::{concurrent_index, databases, refusals, remote_dependents};
 use crate::ddl::statistics;
-use crate::ffi::with_temporary_context;
-use crate::local::BackendLocal;
+use crate::pg::ffi::with_temporary_context;
+use crate::pg::local::BackendLocal;
 use crate::transaction;
+use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
+use crate::transaction::catalog::{
+    self, Catalog, FIRST_USER_OID, RowChange, freshness, get_form, object_ids, progress,
+};
 
 /// The history entry that the current transaction appends, and whether it has only statistics.
 static PENDING_VERSION: BackendLocal<Cell<Option<(u64, bool)>>> = BackendLocal::new(Cell::new(None));

@@ -12,13 +12,13 @@ use super::databases::BOOTSTRAP_SUPERUSER;
 use super::event_triggers;
 use super::partitions::{is_partitioned, list_partitions};
 use super::queues::get_table;
-use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, scan_catalog};
 use crate::ddl::locks::HeldLock;
 use crate::ddl::peers;
 use crate::ddl::publish::capture::{CapturedCatalog, RowState};
-use crate::error::Report;
-use crate::ffi::iter_pointers;
-use crate::local::BackendLocal;
+use crate::pg::error::Report;
+use crate::pg::ffi::iter_pointers;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, scan_catalog};
 
 /// The indexes that the running statement has made ready for writers.
 static READY_INDEXES: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));

@@ -4,17 +4,17 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use pgrx::pg_sys::{self, Node, NodeTag, Oid};
-use waterline_client::LockMode;
-use waterline_client::gateway::block_on;
+use waterline_ipc::block_on;
+use waterline_transaction::LockMode;
 use waterline_types::ErrorKind;
 
 use super::{queues, restarts};
-use crate::ddl::catalog::constraints::list_constraints;
-use crate::ddl::catalog::store::{self, LOCKS, Storage};
 use crate::ddl::locks::fence::{self, LockKind};
-use crate::error::OrRaise;
-use crate::local::BackendLocal;
+use crate::pg::error::OrRaise;
+use crate::pg::local::BackendLocal;
 use crate::transaction;
+use crate::transaction::catalog::constraints::list_constraints;
+use crate::transaction::catalog::store::{self, LOCKS, Storage};
 
 /// The locks of a statement that has ended, and whose last phase has yet to commit.
 static RETAINED_LOCKS: BackendLocal<RefCell<Option<Storage>>> = BackendLocal::new(RefCell::new(None));
@@ -51,7 +51,7 @@ pub unsafe fn queue_statement(statement: *mut Node, is_top_level: bool) -> Optio
             Ok(_) => {}
         }
     }
-    crate::snapshot::fetch_newest_lsn();
+    crate::transaction::snapshot::fetch_newest_lsn();
     pg_sys::AcceptInvalidationMessages();
     Some(storage)
 }

@@ -8,10 +8,10 @@ use std::ffi::{c_char, c_int};
 use pgrx::pg_sys::{self, Oid};
 
 use super::adaptations::find_option;
-use crate::ddl::catalog::{self, OpenRelation, to_string};
-use crate::error::Report;
-use crate::ffi::call_guarded;
-use crate::sessions::databases::{close_sessions, is_owner, is_template};
+use crate::pg::error::Report;
+use crate::pg::ffi::call_guarded;
+use crate::session::databases::{close_sessions, is_owner, is_template};
+use crate::transaction::catalog::{self, OpenRelation, to_string};
 
 unsafe extern "C-unwind" {
     fn DropSetting(database: Oid, role: Oid);

@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use pgrx::pg_sys::ObjectType::OBJECT_DATABASE;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid};
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::{KeyBuilder, SortOrder};
 
 use super::adaptations::{check_database_is_unused, find_option};
 use crate::ddl::apply::temporary_owners::list_granted_databases;
-use crate::ddl::catalog::{self, OpenRelation};
 use crate::ddl::locks::fence::{self, LockKind};
-use crate::ffi::iter_pointers;
-use crate::{sessions, settings};
+use crate::pg::ffi::iter_pointers;
+use crate::pg::settings;
+use crate::session;
+use crate::transaction::catalog::{self, OpenRelation};
 
 /// After this wait, DROP and RENAME assume that the holder of the name may be a session in their database.
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,7 +45,7 @@ pub unsafe fn lock_names(statement: *mut Node) {
                 continue;
             }
             check_database_is_unused(removed_name);
-            sessions::databases::check_is_unused(pg_sys::get_database_oid(removed_name, true), "database");
+            session::databases::check_is_unused(pg_sys::get_database_oid(removed_name, true), "database");
         }
         if !try_lock_name(name, mode, fence::get_wait_policy()) {
             fence::raise_lock_refusal(pg_sys::DatabaseRelationId, fence::get_wait_policy());
@@ -58,7 +59,7 @@ unsafe fn try_lock_name(name: &CStr, mode: LockMode, wait_policy: WaitPolicy) ->
     let key =
         KeyBuilder::new().push_int(LockKind::DatabaseName as i64, order).push_bytes(name.to_bytes(), order).to_bytes();
     let is_locked = fence::try_lock_keys(&[key], mode, wait_policy);
-    crate::snapshot::fetch_newest_lsn();
+    crate::transaction::snapshot::fetch_newest_lsn();
     pg_sys::AcceptInvalidationMessages();
     is_locked
 }

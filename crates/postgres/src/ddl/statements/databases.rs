@@ -4,21 +4,22 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_database, Oid};
-use waterline_client::gateway::block_on;
+use waterline_ipc::block_on;
 use waterline_types::key::skip_components;
 use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, TableDescriptor};
 
-use crate::ddl::catalog::store::{self, CATALOG_ROWS, StoredRow};
-use crate::ddl::catalog::{self, Catalog, OpenRelation, RowChange, get_form, to_string};
 use crate::ddl::locks::fence;
 use crate::ddl::peers::{self, PeerRequest};
 use crate::ddl::publish::capture::{CapturedCatalog, RowState};
 use crate::ddl::publish::descriptors::{get_drop_change, has_storage_id};
-use crate::ddl::shared::request_rebuild;
-use crate::error::raise_unsupported;
-use crate::local::BackendLocal;
-use crate::{sessions, transaction};
+use crate::pg::error::raise_unsupported;
+use crate::pg::local::BackendLocal;
+use crate::session;
+use crate::transaction;
+use crate::transaction::catalog::shared::request_rebuild;
+use crate::transaction::catalog::store::{self, CATALOG_ROWS, StoredRow};
+use crate::transaction::catalog::{self, Catalog, OpenRelation, RowChange, get_form, to_string};
 
 pub const BOOTSTRAP_SUPERUSER: u32 = 10;
 pub const TEMPLATE0_OID: u32 = 4;
@@ -31,9 +32,9 @@ static IS_DROPPING_DATABASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::
 /// Must run before CREATE DATABASE. Other nodes apply it only after its commit, when a conflicting name can no longer fail it.
 pub unsafe fn wait_for_other_creations() {
     if pg_sys::have_createdb_privilege() {
-        let (kind, mode) = (fence::LockKind::Relation, waterline_client::LockMode::Update);
+        let (kind, mode) = (fence::LockKind::Relation, waterline_transaction::LockMode::Update);
         fence::lock_relation(pg_sys::DatabaseRelationId, kind, mode, fence::get_wait_policy(), false);
-        crate::snapshot::fetch_newest_lsn();
+        crate::transaction::snapshot::fetch_newest_lsn();
     }
 }
 
@@ -44,7 +45,7 @@ pub fn record_template(name: String) {
 /// Locks the database `name` on all nodes before DROP DATABASE removes anything, so that those waits can be canceled.
 pub unsafe fn lock_dropped_database(name: *const c_char) {
     let database = pg_sys::get_database_oid(name, true);
-    if database != Oid::INVALID && database != pg_sys::MyDatabaseId && sessions::databases::is_owner(database) {
+    if database != Oid::INVALID && database != pg_sys::MyDatabaseId && session::databases::is_owner(database) {
         pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, database, 0, pg_sys::AccessExclusiveLock as i32);
         fence::acquire_cluster_locks();
     }
@@ -125,7 +126,7 @@ unsafe fn check_locale(catalog: &Catalog, database: &FormData_pg_database, tuple
     let is_same_on_all_nodes = match database.datlocprovider as u8 {
         pg_sys::COLLPROVIDER_BUILTIN | pg_sys::COLLPROVIDER_ICU => true,
         pg_sys::COLLPROVIDER_LIBC => {
-            collation.is_some_and(|name| matches!(crate::ffi::get_varlena_bytes(name), b"C" | b"POSIX"))
+            collation.is_some_and(|name| matches!(crate::pg::ffi::get_varlena_bytes(name), b"C" | b"POSIX"))
         }
         _ => false,
     };
@@ -189,7 +190,7 @@ pub unsafe fn apply_change(change: &RowChange, template_name: Option<&str>) {
                 pg_sys::CatalogTupleUpdate(catalog.relation.0, &raw mut (*old_tuple).t_self, old_tuple);
                 pg_sys::CommandCounterIncrement();
             }
-            sessions::databases::prepare_drop(true);
+            session::databases::prepare_drop(true);
             pg_sys::dropdb(database.datname.data.as_ptr(), true, true);
         }
         None if !change.is_deleted => create_database(catalog.get_object_oid(tuple), template_name),
@@ -216,7 +217,7 @@ unsafe fn create_database(oid: u32, template_name: Option<&str>) {
     }
     let template_oid = pg_sys::get_database_oid(template, false);
     pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, template_oid, 0, pg_sys::ShareLock as pg_sys::LOCKMODE);
-    sessions::databases::terminate_idle_backends(template_oid);
+    session::databases::terminate_idle_backends(template_oid);
     // Only a node that the statement skipped has sessions left, and the change is committed.
     pg_sys::TerminateOtherDBBackends(template_oid);
     // An attempt that was rolled back after `createdb` has left its files.

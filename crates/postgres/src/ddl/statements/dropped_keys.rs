@@ -8,9 +8,9 @@ use pgrx::pg_sys::{self, Oid};
 use waterline_types::TableId;
 
 use super::type_changes::rewrite_table;
-use crate::ddl::catalog::OpenRelation;
-use crate::local::BackendLocal;
-use crate::relation::{get_storage_id, is_stored};
+use crate::access::relation::{get_storage_id, is_stored};
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::OpenRelation;
 
 /// The tables whose primary key the running statement has dropped, each with the storage that is keyed by it.
 pub static UNKEYED_TABLES: BackendLocal<RefCell<Vec<(Oid, TableId)>>> = BackendLocal::new(RefCell::new(Vec::new()));

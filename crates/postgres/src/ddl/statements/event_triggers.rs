@@ -8,8 +8,8 @@ use std::ffi::c_int;
 use pgrx::pg_sys::{self, Node, NodeTag};
 
 use super::restarts::{RestartMethod, has_committed_phases, select_restart_method};
-use crate::ffi::call_guarded;
-use crate::local::BackendLocal;
+use crate::pg::ffi::call_guarded;
+use crate::pg::local::BackendLocal;
 
 const DDL_COMMAND_START_EVENT: c_int = 0;
 

@@ -5,10 +5,10 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, AlterTableType, ConstrType, NodeTag};
 
 use super::adaptations::find_shared_relation;
-use crate::ddl::catalog::OpenRelation;
+use crate::access::{index, relation};
 use crate::ddl::locks::{self, HeldLock};
-use crate::ffi::iter_pointers;
-use crate::{index, relation};
+use crate::pg::ffi::iter_pointers;
+use crate::transaction::catalog::OpenRelation;
 
 unsafe fn find_constraint<'a>(command: *mut pg_sys::AlterTableCmd) -> Option<&'a pg_sys::Constraint> {
     ((*command).subtype == AlterTableType::AT_AddConstraint).then(|| &*(*command).def.cast())

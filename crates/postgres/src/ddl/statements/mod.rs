@@ -27,13 +27,13 @@ use pgrx::pg_sys::{self, NodeTag, Oid};
 use self::dropped_keys::UNKEYED_TABLES;
 use self::remote_dependents::UNCHECKED_CHANGES;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
-use crate::ddl::catalog::object_ids;
 use crate::ddl::locks::{dependencies, fence, missed};
-use crate::ddl::{locks, past};
-use crate::error::OrRaise;
-use crate::ffi::call_guarded;
-use crate::functions::exported_snapshot;
-use crate::local::BackendLocal;
+use crate::ddl::{locks, past_queries};
+use crate::hooks::functions::exported_snapshot;
+use crate::pg::error::OrRaise;
+use crate::pg::ffi::call_guarded;
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::object_ids;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum StatementKind {
@@ -137,10 +137,10 @@ pub unsafe fn run_utility(
         let lsn = exported_snapshot::run_import(plan, |local_plan| run_statement(local_plan, false, context));
         // The indexes and the storage that a plan reads depend on the position.
         pg_sys::ResetPlanCache();
-        return crate::snapshot::import_position(lsn);
+        return crate::transaction::snapshot::import_position(lsn);
     }
     if tag == NodeTag::T_CopyStmt {
-        past::check_copy(&*(*plan).utilityStmt.cast());
+        past_queries::check_copy(&*(*plan).utilityStmt.cast());
     }
     let kind = classify_statement(tag);
     if kind == StatementKind::Other {
@@ -238,7 +238,7 @@ unsafe fn run_attempt(
 
 unsafe fn discard_session_state(statement: &pg_sys::DiscardStmt) {
     if matches!(statement.target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
-        crate::sequence::discard_session_values();
+        crate::access::sequence::discard_session_values();
     }
     if statement.target == pg_sys::DiscardMode::DISCARD_ALL {
         crate::ddl::locks::advisory::release_unheld_locks();

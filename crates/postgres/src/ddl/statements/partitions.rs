@@ -13,11 +13,11 @@ use waterline_types::{ControlState, TableDescriptor};
 
 use super::adaptations::find_shared_relation;
 use super::type_changes::rewrite_table;
-use crate::ddl::catalog::{OpenRelation, store};
+use crate::access::relation::{describe_relation, is_stored};
 use crate::ddl::locks::HeldLock;
 use crate::ddl::peers;
-use crate::ffi::{call_guarded, get_attributes, iter_oids, iter_pointers};
-use crate::relation::{describe_relation, is_stored};
+use crate::pg::ffi::{call_guarded, get_attributes, iter_oids, iter_pointers};
+use crate::transaction::catalog::{OpenRelation, store};
 
 /// Above the most columns that a table can have.
 const FIRST_UNMATCHED_FIELD_ID: i32 = 10_000;

@@ -7,15 +7,15 @@ use std::cell::LazyCell;
 use std::ffi::c_char;
 
 use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, ObjectType, Oid, RangeVar};
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_transaction::{LockMode, WaitPolicy};
 
 use super::adaptations::find_shared_relation;
 use super::concurrent_index::is_concurrent_build;
 use super::partitions::{get_parent, iter_inheritors};
-use crate::ddl::catalog::{self, OpenRelation};
 use crate::ddl::locks;
 use crate::ddl::locks::fence::{self, LockKind};
-use crate::ffi::{call_guarded, iter_pointers};
+use crate::pg::ffi::{call_guarded, iter_pointers};
+use crate::transaction::catalog::{self, OpenRelation};
 
 /// Any of these permits a statement that queues. A role without one must get its error at once, and block nobody.
 const LOCKING_PRIVILEGES: u32 = pg_sys::ACL_UPDATE

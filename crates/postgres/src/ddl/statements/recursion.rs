@@ -7,9 +7,9 @@ use super::adaptations::find_shared_relation;
 use super::partitions::{is_partitioned, iter_inheritors};
 use super::remote_dependents::record_change;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
-use crate::ddl::catalog::constraints::find_constraint;
-use crate::ddl::catalog::{self, get_form};
-use crate::ffi::iter_pointers;
+use crate::pg::ffi::iter_pointers;
+use crate::transaction::catalog::constraints::find_constraint;
+use crate::transaction::catalog::{self, get_form};
 
 /// Must run before `statement`.
 pub unsafe fn record_changes(statement: *mut Node) {

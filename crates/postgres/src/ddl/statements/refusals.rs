@@ -3,10 +3,10 @@
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, NodeTag};
 
-use crate::builtin::replace_function;
-use crate::ddl::catalog::{FIRST_USER_OID, to_string};
-use crate::error::{OrRaise, raise_unsupported};
-use crate::ffi::{call_guarded, iter_attribute_numbers, iter_pointers};
+use crate::pg::builtin::replace_function;
+use crate::pg::error::{OrRaise, raise_unsupported};
+use crate::pg::ffi::{call_guarded, iter_attribute_numbers, iter_pointers};
+use crate::transaction::catalog::{FIRST_USER_OID, to_string};
 
 const LARGE_OBJECT: u32 = 2613;
 const LARGE_OBJECT_METADATA: u32 = 2995;

@@ -7,13 +7,13 @@ use pgrx::pg_sys::{self, DropBehavior, Node, NodeTag, SubTransactionId};
 use super::adaptations::find_shared_relation;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange, StatementChanges};
 use crate::ddl::apply::temporary_owners::OwnerChange;
-use crate::ddl::catalog::constraints::{CONSTRAINT, find_constraint};
-use crate::ddl::catalog::{OpenRelation, get_form, scan_catalog};
 use crate::ddl::peers::PeerRequest;
 use crate::ddl::{locks, peers};
-use crate::ffi::iter_pointers;
-use crate::local::BackendLocal;
-use crate::settings;
+use crate::pg::ffi::iter_pointers;
+use crate::pg::local::BackendLocal;
+use crate::pg::settings;
+use crate::transaction::catalog::constraints::{CONSTRAINT, find_constraint};
+use crate::transaction::catalog::{OpenRelation, get_form, scan_catalog};
 
 /// The changes of the running statement that no other node has checked yet.
 pub(super) static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, ObjectChange)>>> =

@@ -2,7 +2,7 @@
 //!
 //! PostgreSQL has no hook before it takes a lock, so a statement holds its locks locally while it asks the other nodes. On one
 //! server it would hold nothing until it had them. So a request *yields* if it waits for a transaction that may be waiting
-//! for those (`waits::reporter`): the statement is rolled back, waits on that one node, and starts again.
+//! for those (`wait_reporter`): the statement is rolled back, waits on that one node, and starts again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -17,8 +17,8 @@ use super::adaptations::find_shared_relation;
 use super::{concurrent_index, event_triggers, partitions, queues, type_changes};
 use crate::ddl::locks::{HeldLock, fence};
 use crate::ddl::peers;
-use crate::error::Report;
-use crate::local::BackendLocal;
+use crate::pg::error::Report;
+use crate::pg::local::BackendLocal;
 
 const MAX_NOTICE_COUNT: usize = 1024;
 
@@ -130,7 +130,9 @@ unsafe fn wait_for_restart((node_name, locks): LockRequest) {
         attempt.earlier_notices.append(&mut attempt.notices);
         *attempt.first_yield_time.get_or_insert_with(Instant::now)
     });
-    if first_yield_time.zip(crate::settings::get_lock_timeout()).is_some_and(|(time, timeout)| time.elapsed() > timeout)
+    if first_yield_time
+        .zip(crate::pg::settings::get_lock_timeout())
+        .is_some_and(|(time, timeout)| time.elapsed() > timeout)
     {
         fence::raise_lock_refusal(Oid::INVALID, fence::get_wait_policy());
     }

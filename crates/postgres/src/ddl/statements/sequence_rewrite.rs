@@ -6,10 +6,11 @@ use pgrx::pg_sys::{self, Oid};
 use waterline_types::SequenceId;
 use waterline_types::record::{CatalogChange, SequenceState};
 
-use crate::ddl::catalog::{OpenRelation, has_new_storage};
+use crate::access::sequence;
 use crate::ddl::locks::fence;
-use crate::local::BackendLocal;
-use crate::{sequence, transaction};
+use crate::pg::local::BackendLocal;
+use crate::transaction;
+use crate::transaction::catalog::{OpenRelation, has_new_storage};
 
 /// The sequences that the running statement may rewrite, with their old ids and states.
 static COPIED_SEQUENCES: BackendLocal<RefCell<Vec<(Oid, SequenceId, SequenceState)>>> =
@@ -38,7 +39,7 @@ pub unsafe fn prepare_sequence_rewrite(oid: Oid) {
         let relation = OpenRelation::open(oid, pg_sys::ShareRowExclusiveLock);
         if !has_new_storage(relation.0) {
             fence::acquire_cluster_locks();
-            sequence::forget_cluster_state();
+            sequence::invalidate_cluster_state();
             let id = SequenceId(relation.get_class().relfilenode.into());
             COPIED_SEQUENCES.borrow_mut().extend(sequence::refresh_page(relation.0).map(|state| (oid, id, state)));
         }

@@ -9,16 +9,16 @@ use pgrx::pg_sys::{self, NodeTag, Oid};
 
 use waterline_types::ColumnType;
 
-use crate::codec::ValueCodec;
-use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
+use crate::access::relation::is_stored;
 use crate::ddl::apply::temporary_children::is_temporary;
 use crate::ddl::apply::temporary_sessions::reject_temporary_table;
-use crate::ddl::catalog::{self, Catalog, OpenRelation, get_form, scan_catalog, to_string};
 use crate::ddl::locks::dependencies::list_nested_types;
-use crate::error::{Report, raise_unsupported};
-use crate::ffi::{allocate_zeroed, call_guarded};
-use crate::local::BackendLocal;
-use crate::relation::is_stored;
+use crate::pg::codec::ValueCodec;
+use crate::pg::codec::stable_text::{RenamedLabel, with_renamed_label};
+use crate::pg::error::{Report, raise_unsupported};
+use crate::pg::ffi::{allocate_zeroed, call_guarded};
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::{self, Catalog, OpenRelation, get_form, scan_catalog, to_string};
 
 /// The relations in which the running statements have added or dropped a column, or changed the type of one.
 static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
@@ -193,7 +193,7 @@ pub unsafe fn adapt_reshaped_relations() {
 /// Must run before `statement` locks its relation, because queries lock a table and its indexes before the types in their keys.
 pub unsafe fn lock_outdated_indexes(statement: &pg_sys::AlterTableStmt, relation: Oid) {
     let row_type = pg_sys::get_rel_type_id(relation);
-    if crate::ffi::iter_pointers(statement.cmds).any(|command| super::queues::is_column_change(command))
+    if crate::pg::ffi::iter_pointers(statement.cmds).any(|command| super::queues::is_column_change(command))
         && row_type != Oid::INVALID
         && pg_sys::object_ownercheck(pg_sys::RelationRelationId, relation, pg_sys::GetUserId())
     {
@@ -273,7 +273,7 @@ pub unsafe fn rewrite_table(oid: Oid) {
     // `cluster_rel` refuses pending triggers because they name the old rows. Here their handles follow the rows.
     let pg_sys::FormData_pg_class { reltablespace, relam, relpersistence, .. } = *(*table).rd_rel;
     let new_oid = call_guarded!(make_new_heap(oid, reltablespace, relam, relpersistence, pg_sys::NoLock as i32));
-    crate::table::copy_table(table, OpenRelation::open(new_oid, pg_sys::NoLock).0);
+    crate::access::table::copy_table(table, OpenRelation::open(new_oid, pg_sys::NoLock).0);
     pg_sys::table_close(table, pg_sys::NoLock as i32);
     pg_sys::CommandCounterIncrement();
     let no_id = pg_sys::InvalidTransactionId;

@@ -6,18 +6,17 @@
 pub mod purge;
 
 use pgrx::pg_sys::{self, Relation};
-use waterline_client::gateway::block_on;
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_ipc::block_on;
+use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::ErrorKind;
 
-use crate::ddl::apply::progress;
-use crate::ddl::catalog::store::{self, HistoryEntry, LOCKS};
-use crate::ddl::catalog::{self, OpenRelation};
+use crate::access::relation::is_stored;
 use crate::ddl::locks::HeldLock;
 use crate::ddl::locks::fence::{LockKind, get_wait_policy};
-use crate::error::Report;
-use crate::relation::is_stored;
+use crate::pg::error::Report;
 use crate::transaction;
+use crate::transaction::catalog::store::{self, HistoryEntry, LOCKS};
+use crate::transaction::catalog::{self, OpenRelation, progress};
 
 const EXTENDED_STATISTIC_DATA: u32 = 3429;
 /// Autovacuum leaves a table alone for this long after any node has analyzed it, unless it has doubled. Each ANALYZE

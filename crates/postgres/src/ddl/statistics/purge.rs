@@ -10,17 +10,17 @@ use std::time::{Duration, SystemTime};
 use pgrx::pg_sys::{self, Datum, Oid};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgTryBuilder, Spi, pg_guard};
 use serde::{Deserialize, Serialize};
-use waterline_client::gateway::block_on;
-use waterline_client::{LockMode, WaitPolicy};
+use waterline_ipc::block_on;
+use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::{ErrorKind, Lsn, Result};
 
+use crate::access::executor::is_statement_error;
 use crate::ddl::apply::launcher::{describe_process, run_in_transaction, start_worker_session, wait_for_latch};
-use crate::ddl::catalog::store::{self, HISTORY, LOCKS, Storage};
-use crate::ddl::catalog::{OpenRelation, to_string};
 use crate::ddl::locks::fence::LockKind;
-use crate::ddl::shared::get_state;
-use crate::executor::is_statement_error;
-use crate::ffi::{call_guarded, iter_oids};
+use crate::pg::ffi::{call_guarded, iter_oids};
+use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::store::{self, HISTORY, LOCKS, Storage};
+use crate::transaction::catalog::{OpenRelation, to_string};
 
 static MAX_PURGE_DELAY_SECONDS: GucSetting<i32> = GucSetting::<i32>::new(i32::MAX);
 /// Leaves a third of the delay for the two rounds to be noticed and run.

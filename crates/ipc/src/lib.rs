@@ -1,0 +1,16 @@
+//! The messages between PostgreSQL's backends and their node's gateway, and the shared memory that carries them.
+//!
+//! Each backend has a blocking [`Connection`]. A Unix socket controls access by its permissions, carries the descriptors
+//! of the shared memory, and shows each side when the other has ended.
+
+mod clock;
+mod connection;
+pub mod dispatch;
+pub mod dispatch_queue;
+pub mod doorbell;
+pub mod frame;
+pub mod mailbox;
+pub mod sessions;
+
+pub use clock::get_monotonic_ns;
+pub use connection::{Connection, block_on};

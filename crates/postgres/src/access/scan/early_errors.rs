@@ -1,0 +1,97 @@
+//! Handles the errors of expressions that are evaluated before the executor reaches them.
+
+use std::ffi::{CStr, c_char, c_void};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, ErrorData, MemoryContext, Node, NodeTag, Oid};
+
+use crate::access::executor;
+use crate::pg::error::encode_sqlstate;
+use crate::pg::ffi;
+use crate::transaction::barrier::{SideEffect, prepare_side_effect};
+
+/// It lives in the query's memory.
+#[derive(Clone, Copy)]
+pub struct PostponedError(*mut ErrorData);
+
+impl PostponedError {
+    pub unsafe fn raise_error(self) {
+        pg_sys::ReThrowError(self.0);
+    }
+}
+
+/// Returns whether `expression` calls a function that is volatile, or whose errors `postpone_error` cannot catch.
+pub unsafe fn needs_row_order(expression: *mut Node) -> bool {
+    pg_sys::contain_volatile_functions(expression) || may_run_procedure(expression, std::ptr::null_mut())
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn may_run_procedure(node: *mut Node, context: *mut c_void) -> bool {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn is_procedural(function: Oid, _context: *mut c_void) -> bool {
+        let tuple = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::PROCOID as i32, function.into());
+        let Some(row) = pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_proc>(tuple).as_ref() else { return true };
+        let language = CStr::from_ptr(pg_sys::get_language_name(row.prolang, false));
+        pg_sys::ReleaseSysCache(tuple);
+        language != c"internal" && language != c"c"
+    }
+    !node.is_null()
+        && ((*node).type_ == NodeTag::T_CoerceToDomain
+            || pg_sys::check_functions_in_node(node, Some(is_procedural), context)
+            || pg_sys::expression_tree_walker(node, Some(may_run_procedure), context))
+}
+
+/// Runs `evaluate`, and returns its error for the caller to raise after the preceding rows. Nothing is rolled back, so the
+/// nodes that failed must not run again, and an error inside a nested statement or function is raised at once.
+pub unsafe fn postpone_error(query_context: MemoryContext, evaluate: impl FnOnce()) -> Option<PostponedError> {
+    let _switch = ffi::ContextSwitch::new(pg_sys::CurrentMemoryContext);
+    let panic = catch_unwind(AssertUnwindSafe(evaluate)).err()?;
+    if executor::is_statement_error(&*panic) {
+        pg_sys::MemoryContextSwitchTo(query_context);
+        let error = pg_sys::CopyErrorData();
+        let get_text = |text: *mut c_char| text.as_ref().map(|text| CStr::from_ptr(text));
+        let mut lines =
+            get_text((*error).context).unwrap_or_default().to_bytes().split_inclusive(|&byte| byte == b'\n').peekable();
+        // The input functions of these types add a line without calling another function.
+        lines.next_if(|line| line.starts_with(b"JSON data, "));
+        // A duplicate is that of an earlier insert.
+        if (*error).sqlerrcode != encode_sqlstate("23505")
+            && lines.flatten().eq(get_text(pg_sys::GetErrorContextStack()).unwrap_or_default().to_bytes())
+        {
+            pg_sys::FlushErrorState();
+            return Some(PostponedError(error));
+        }
+    }
+    resume_unwind(panic)
+}
+
+/// Runs `evaluate` in a subtransaction, and returns `None` instead of an error that the statement has caused.
+pub unsafe fn suppress_error<T>(evaluate: impl FnOnce() -> Option<T>) -> Option<T> {
+    let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
+    prepare_side_effect(SideEffect::Permanent);
+    pg_sys::BeginInternalSubTransaction(std::ptr::null());
+    pg_sys::MemoryContextSwitchTo(context);
+    let (mut value, mut fatal_error) = (None, None);
+    match catch_unwind(AssertUnwindSafe(evaluate)) {
+        Ok(result) => {
+            value = result;
+            // A release starts a new command, which is an error in parallel mode. `evaluate` has changed nothing.
+            match pg_sys::IsInParallelMode() {
+                true => pg_sys::RollbackAndReleaseCurrentSubTransaction(),
+                false => pg_sys::ReleaseCurrentSubTransaction(),
+            }
+        }
+        Err(panic) => {
+            let Some(pg_sys::panic::CaughtError::PostgresError(_)) = panic.downcast_ref() else { resume_unwind(panic) };
+            pg_sys::MemoryContextSwitchTo(context);
+            fatal_error = (!executor::is_statement_error(&*panic)).then(|| PostponedError(pg_sys::CopyErrorData()));
+            pg_sys::FlushErrorState();
+            pg_sys::RollbackAndReleaseCurrentSubTransaction();
+        }
+    }
+    pg_sys::MemoryContextSwitchTo(context);
+    pg_sys::CurrentResourceOwner = owner;
+    fatal_error.into_iter().for_each(|error| error.raise_error());
+    value
+}

@@ -1,0 +1,320 @@
+//! Locks in batches the rows of an UPDATE, DELETE or locking SELECT whose input is more than one scan, and the keys of
+//! INSERT ... ON CONFLICT, by running the statement's input ahead of its changes.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ffi::c_void;
+
+use foldhash::HashSet;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, ItemPointerData, NodeTag, PlanState, TupleTableSlot};
+use waterline_ipc::block_on;
+use waterline_transaction::LockMode;
+use waterline_types::TableId;
+
+use super::batch_locks::{
+    LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_all_or_none, lock_conflict_keys, lock_provisionally,
+};
+use super::early_errors::{PostponedError, needs_row_order, postpone_error};
+use crate::access::index::{IndexKind, IndexLayout};
+use crate::access::relation::{self, TableLayout};
+use crate::access::slot;
+use crate::pg::ffi::{self, Datums};
+use crate::pg::local::BackendLocal;
+use crate::pg::settings;
+use crate::transaction::{self, handle};
+
+type NodeFunction = unsafe extern "C-unwind" fn(*mut PlanState) -> *mut TupleTableSlot;
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    /// With the number of the input column that has the rows' identifiers.
+    LockRows(RowLocking, i16),
+    Upsert {
+        conflict_mode: Option<LockMode>,
+    },
+}
+
+/// Lives in the query's memory.
+#[repr(C)]
+struct InputLookahead {
+    reset_callback: pg_sys::MemoryContextCallback,
+    node: *mut PlanState,
+    run_node: NodeFunction,
+    /// The tables whose rows the input returns, ascending by storage id.
+    tables: &'static [(TableId, pg_sys::Relation)],
+    purpose: Purpose,
+    slots: [*mut TupleTableSlot; MAX_BATCH_ROWS],
+    slot_context: pg_sys::MemoryContext,
+    buffered_count: usize,
+    returned_count: usize,
+    window: LockWindow,
+    has_reached_end: bool,
+    /// That of the row after the buffered ones.
+    error: Option<PostponedError>,
+}
+
+static LOOKAHEADS: BackendLocal<RefCell<Vec<*mut InputLookahead>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+/// Makes the input of `statement` run ahead, if that cannot change its rows. An UPDATE or DELETE locks each in `mode`.
+pub unsafe fn install_input_lookahead(statement: *mut pg_sys::ModifyTableState, mode: Option<LockMode>) {
+    let targets = std::slice::from_raw_parts((*statement).resultRelInfo, (*statement).mt_nrels as usize);
+    let tables = targets.iter().map(|target| target.ri_RelationDesc);
+    install_lookahead((*statement).ps.lefttree, tables, || match mode {
+        Some(mode) => Some(Purpose::LockRows(RowLocking::Change(mode), targets.first()?.ri_RowIdAttNo)),
+        None => describe_upsert(statement),
+    });
+}
+
+/// Does the same for a node that locks the rows of one table in `mode`.
+pub unsafe fn install_lock_lookahead(node: *mut pg_sys::LockRowsState, mode: LockMode) {
+    if let Some(mark) = ffi::iter_pointers::<pg_sys::ExecAuxRowMark>((*node).lr_arowMarks).next() {
+        let purpose = Purpose::LockRows(RowLocking::Select(mode), (*mark).ctidAttNo);
+        install_lookahead((*node).ps.lefttree, std::iter::once((*(*mark).rowmark).relation), || Some(purpose));
+    }
+}
+
+unsafe fn install_lookahead(
+    node: *mut PlanState,
+    tables: impl Iterator<Item = pg_sys::Relation> + Clone,
+    get_purpose: impl FnOnce() -> Option<Purpose>,
+) {
+    if (*(*node).plan).plan_rows < 2.0
+        || !settings::is_input_lookahead_enabled()
+        || !tables.clone().all(|table| relation::is_stored(table))
+    {
+        return;
+    }
+    let Some(purpose) = get_purpose().filter(|_| !may_see_changes(node, std::ptr::null_mut())) else { return };
+    crate::access::executor::forbid_reuse();
+    let context = (*(*node).state).es_query_cxt;
+    let lookahead = pg_sys::MemoryContextAllocZero(context, size_of::<InputLookahead>()).cast::<InputLookahead>();
+    let run_node = (*node).ExecProcNodeReal.replace(return_next_row).expect("an initialized node can run");
+    (&raw mut (*lookahead).run_node).write(run_node);
+    (&raw mut (*lookahead).purpose).write(purpose);
+    (&raw mut (*lookahead).error).write(None);
+    let mut tables: Vec<_> = tables.map(|table| (relation::get_storage_id(table), table)).collect();
+    tables.sort_unstable();
+    let _switch = ffi::ContextSwitch::new(context);
+    (&raw mut (*lookahead).tables).write(ffi::copy_slice(&tables));
+    (*lookahead).node = node;
+    (*lookahead).slot_context = ffi::create_context(context, c"Waterline lookahead");
+    (*lookahead).reset_callback.func = Some(unregister_lookahead);
+    (*lookahead).reset_callback.arg = lookahead.cast();
+    pg_sys::MemoryContextRegisterResetCallback(context, lookahead.cast());
+    LOOKAHEADS.borrow_mut().push(lookahead);
+}
+
+/// Returns `None` unless `statement` looks for conflicts on the primary key alone, as its input supplies it.
+unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Purpose> {
+    let plan = &*(*statement).ps.plan.cast::<pg_sys::ModifyTable>();
+    let is_upsert = plan.onConflictAction != pg_sys::OnConflictAction::ONCONFLICT_NONE;
+    let table = (*(*statement).resultRelInfo).ri_RelationDesc;
+    let layout = is_upsert.then(|| relation::get_layout(table))?;
+    let primary_key = layout.primary_key.as_ref().filter(|_| !layout.has_user_triggers)?;
+    let has_one_arbiter = if plan.arbiterIndexes.is_null() {
+        layout.secondary_indexes.iter().all(|index| index.kind == IndexKind::NonUnique)
+    } else {
+        ffi::iter_oids(plan.arbiterIndexes).eq([primary_key.oid])
+    };
+    let conflict_mode = crate::access::executor::get_conflict_mode(&*statement);
+    // The other unique keys of new rows are locked too, so they must be plain columns of the input.
+    let has_generated_columns =
+        ffi::get_attributes((*table).rd_att).iter().any(|attribute| attribute.attgenerated != 0);
+    let has_plain_keys = iter_unique_indexes(&layout).all(|index| !index.is_computed && !has_generated_columns);
+    (has_one_arbiter && has_plain_keys).then_some(Purpose::Upsert { conflict_mode })
+}
+
+unsafe extern "C-unwind" fn unregister_lookahead(lookahead: *mut c_void) {
+    LOOKAHEADS.borrow_mut().retain(|&other| other != lookahead.cast());
+}
+
+/// Returns whether running a subplan of `state` earlier could change its result. Those that change rows are excepted,
+/// since only a scan of their output runs them early.
+pub unsafe fn has_unstable_subplan(state: *mut pg_sys::EState) -> bool {
+    ffi::iter_pointers::<PlanState>((*state).es_subplanstates)
+        .filter(|&subplan| !subplan.is_null() && (*subplan).type_ != NodeTag::T_ModifyTableState)
+        .any(|subplan| may_see_changes(subplan, std::ptr::null_mut()))
+}
+
+/// A volatile function sees the rows that the statement has already changed. An unlisted kind of node may call one.
+#[pg_guard]
+unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut c_void) -> bool {
+    let plan = (*node).plan;
+    let is_volatile = |expression| needs_row_order(expression);
+    let is_node_volatile = match (*plan).type_ {
+        NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin => {
+            is_volatile((*plan.cast::<pg_sys::Join>()).joinqual.cast())
+        }
+        NodeTag::T_ValuesScan => is_volatile((*plan.cast::<pg_sys::ValuesScan>()).values_lists.cast()),
+        NodeTag::T_FunctionScan => is_volatile((*plan.cast::<pg_sys::FunctionScan>()).functions.cast()),
+        NodeTag::T_Result => is_volatile((*plan.cast::<pg_sys::Result>()).resconstantqual),
+        NodeTag::T_Limit => {
+            let limit = &*plan.cast::<pg_sys::Limit>();
+            is_volatile(limit.limitOffset) || is_volatile(limit.limitCount)
+        }
+        NodeTag::T_WindowAgg => {
+            let window = &*plan.cast::<pg_sys::WindowAgg>();
+            is_volatile(window.startOffset) || is_volatile(window.endOffset)
+        }
+        NodeTag::T_CteScan => {
+            // A recheck shares the stored result of a correlated WITH query, which would be that of a later row.
+            let query = &*(*(*node.cast::<pg_sys::CteScanState>()).cteplanstate).plan;
+            // Another reader would resume the query after a postponed error.
+            (*node.cast::<pg_sys::CteScanState>()).leader != node.cast()
+                || query.type_ == NodeTag::T_ModifyTable
+                || !query.extParam.is_null()
+        }
+        // A recheck prunes partitions by the input's current parameters, which would be those of a later row. These fields
+        // are set from the start only if no partition is pruned while the node runs.
+        NodeTag::T_Append => !(*node.cast::<pg_sys::AppendState>()).as_valid_subplans_identified,
+        NodeTag::T_MergeAppend => (*node.cast::<pg_sys::MergeAppendState>()).ms_valid_subplans.is_null(),
+        NodeTag::T_SeqScan
+        | NodeTag::T_BitmapHeapScan
+        | NodeTag::T_BitmapIndexScan
+        | NodeTag::T_BitmapOr
+        | NodeTag::T_Group
+        | NodeTag::T_IncrementalSort
+        | NodeTag::T_NamedTuplestoreScan
+        | NodeTag::T_RecursiveUnion
+        | NodeTag::T_SetOp
+        | NodeTag::T_WorkTableScan
+        | NodeTag::T_ProjectSet
+        | NodeTag::T_IndexScan
+        | NodeTag::T_SubqueryScan
+        | NodeTag::T_Hash
+        | NodeTag::T_Sort
+        | NodeTag::T_Agg
+        | NodeTag::T_Unique
+        | NodeTag::T_Material
+        | NodeTag::T_Memoize => false,
+        _ => true,
+    };
+    let key_conditions = match (*plan).type_ {
+        NodeTag::T_HashJoin => (*plan.cast::<pg_sys::HashJoin>()).hashclauses,
+        NodeTag::T_MergeJoin => (*plan.cast::<pg_sys::MergeJoin>()).mergeclauses,
+        // Without parameters they are evaluated once, before the first row.
+        NodeTag::T_IndexScan if !(*plan).extParam.is_null() => (*plan.cast::<pg_sys::IndexScan>()).indexqualorig,
+        _ => std::ptr::null_mut(),
+    };
+    is_node_volatile
+        || is_volatile(key_conditions.cast())
+        || is_volatile((*plan).targetlist.cast())
+        || is_volatile((*plan).qual.cast())
+        || pg_sys::planstate_tree_walker(node, Some(may_see_changes), std::ptr::null_mut())
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn return_next_row(node: *mut PlanState) -> *mut TupleTableSlot {
+    let lookahead = LOOKAHEADS.borrow().iter().copied().rfind(|&lookahead| (*lookahead).node == node);
+    let lookahead = &mut *lookahead.expect("a lookahead is registered for as long as its node exists");
+    if lookahead.window.is_exhausted() && matches!(lookahead.purpose, Purpose::Upsert { .. }) {
+        transaction::with(|transaction| block_on(transaction.send_lock_upgrades()));
+    }
+    if lookahead.returned_count == lookahead.buffered_count {
+        lookahead.fill_buffer();
+    }
+    if lookahead.buffered_count == 0 {
+        lookahead.error.into_iter().for_each(|error| error.raise_error());
+        return std::ptr::null_mut();
+    }
+    let InputLookahead { tables, purpose, ref slots, returned_count, buffered_count, ref mut window, .. } = *lookahead;
+    let slots = &slots[returned_count..buffered_count];
+    window.advance(slots.len(), |row_count| purpose.lock_rows(tables, &slots[..row_count]));
+    lookahead.returned_count += 1;
+    lookahead.slots[lookahead.returned_count - 1]
+}
+
+impl InputLookahead {
+    unsafe fn fill_buffer(&mut self) {
+        self.slots[..self.buffered_count].iter().for_each(|&slot| slot::clear_slot(slot));
+        (self.buffered_count, self.returned_count, self.window) = Default::default();
+        if self.error.is_none() {
+            self.error = postpone_error((*(*self.node).state).es_query_cxt, || self.run_input());
+        }
+    }
+
+    unsafe fn run_input(&mut self) {
+        let (node, run_node) = (self.node, self.run_node);
+        let memory_limit_bytes = (*self.slot_context).mem_allocated + MAX_BATCH_BYTES;
+        let is_row_by_row = matches!(self.purpose, Purpose::LockRows(locking, _) if !locking.can_lock_ahead());
+        while self.buffered_count < if is_row_by_row { 1 } else { MAX_BATCH_ROWS }
+            && (*self.slot_context).mem_allocated < memory_limit_bytes
+            && !self.has_reached_end
+        {
+            let row = ffi::call_guarded!(run_node(node));
+            self.has_reached_end = row.is_null() || u32::from((*row).tts_flags) & pg_sys::TTS_FLAG_EMPTY != 0;
+            if self.has_reached_end {
+                break;
+            }
+            let slot = &mut self.slots[self.buffered_count];
+            if slot.is_null() {
+                let _switch = ffi::ContextSwitch::new(self.slot_context);
+                *slot = pg_sys::ExecInitExtraTupleSlot((*node).state, (*row).tts_tupleDescriptor, (*row).tts_ops);
+            }
+            // The children of an Append may return different kinds of slot.
+            let (slot, copy_row) = (*slot, (*(**slot).tts_ops).copyslot.expect("every slot can be copied"));
+            ffi::call_guarded!(copy_row(slot, row));
+            self.buffered_count += 1;
+        }
+    }
+}
+
+impl Purpose {
+    /// Returns false if another transaction holds one of the locks.
+    unsafe fn lock_rows(self, tables: &[(TableId, pg_sys::Relation)], slots: &[*mut TupleTableSlot]) -> bool {
+        let rows = slots.iter().map(|&slot| Datums::from_slot(slot));
+        match self {
+            Purpose::LockRows(locking, column_number) => {
+                let identifiers = rows.filter_map(|row| row.get(column_number as usize - 1));
+                let mut identifiers_by_table = BTreeMap::<TableId, Vec<ItemPointerData>>::new();
+                for identifier in identifiers.map(|datum| *datum.cast_mut_ptr()) {
+                    identifiers_by_table
+                        .entry(handle::visit_handle(identifier, |table, _| table))
+                        .or_default()
+                        .push(identifier);
+                }
+                let groups = identifiers_by_table.iter().map(|(id, identifiers)| {
+                    let index =
+                        tables.binary_search_by_key(id, |(id, _)| *id).expect("the input returns rows of its targets");
+                    (tables[index].1, &identifiers[..])
+                });
+                identifiers_by_table.is_empty() || locking.lock_rows(&groups.collect::<Vec<_>>())
+            }
+            Purpose::Upsert { conflict_mode } => {
+                let layout = relation::get_layout(tables[0].1);
+                lock_all_or_none(|| lock_upserted_keys(&layout, &rows.collect::<Vec<_>>(), conflict_mode)).is_some()
+            }
+        }
+    }
+}
+
+fn iter_unique_indexes(layout: &TableLayout) -> impl Iterator<Item = &IndexLayout> {
+    layout.secondary_indexes.iter().map(|index| &**index).filter(|index| index.kind == IndexKind::Unique)
+}
+
+/// Locks the primary keys of `rows`, and the other unique keys of those that will be inserted.
+unsafe fn lock_upserted_keys(layout: &TableLayout, rows: &[Datums], conflict_mode: Option<LockMode>) -> Option<()> {
+    // A generated column is still null, and so is left to the executor.
+    let encode_key = |index: &IndexLayout, row| {
+        ffi::with_temporary_context(|| {
+            Some(index.encode_row(row)).filter(|key| key.is_constrained).map(|key| key.values.to_bytes())
+        })
+    };
+    let primary_key = layout.primary_key.as_ref().expect("the statement's arbiter is the primary key");
+    let (keys, rows): (Vec<_>, Vec<_>) =
+        rows.iter().filter_map(|&row| Some((encode_key(primary_key, row)?, row))).unzip();
+    let lock_count = keys.len() * (1 + iter_unique_indexes(layout).count());
+    transaction::with_active(|transaction| transaction.reserve_cached_locks(lock_count));
+    let mut absent_keys: HashSet<_> = lock_conflict_keys(layout.id, keys.clone(), conflict_mode)?.into_iter().collect();
+    let new_rows: Vec<_> =
+        keys.iter().zip(rows).filter_map(|(key, row)| absent_keys.remove(key).then_some(row)).collect();
+    iter_unique_indexes(layout).try_for_each(|index| {
+        let keys: Vec<_> = new_rows.iter().filter_map(|&row| encode_key(index, row)).collect();
+        lock_provisionally(index.id, &keys, LockMode::InsertOrDelete).map(drop)
+    })?;
+    if conflict_mode == Some(LockMode::ForNoKeyUpdate) {
+        transaction::with_active(|transaction| transaction.begin_lock_upgrades());
+    }
+    Some(())
+}

@@ -1,0 +1,118 @@
+//! Decides whether a statement may lock rows before it reaches them.
+//!
+//! A batch is taken only if nothing that the statement does between its rows can wait for another transaction. Such a wait
+//! would hold back the announcements of an upsert, and the same triggers and functions could change a setting that the
+//! later rows depend on.
+
+use std::ffi::c_void;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, ModifyTableState, Node, NodeTag, Oid, PlanState, ResultRelInfo};
+
+use crate::access::index::IndexKind;
+use crate::access::relation;
+use crate::pg::ffi;
+
+/// The volatile functions that are common in bulk statements and take no lock of another transaction.
+const NONWAITING_FUNCTIONS: [u32; 6] = [
+    pg_sys::F_CLOCK_TIMESTAMP,
+    pg_sys::F_GEN_RANDOM_UUID,
+    pg_sys::F_NEXTVAL,
+    pg_sys::F_RANDOM_,
+    pg_sys::F_UUIDV4,
+    pg_sys::F_UUIDV7_,
+];
+
+/// Returns whether the statement of `root` can wait for anything but the locks that one node takes on its input rows.
+pub unsafe fn has_other_waits(root: *mut PlanState) -> bool {
+    let mut has_locking_node = false;
+    may_node_wait(root, (&raw mut has_locking_node).cast())
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn may_node_wait(node: *mut PlanState, has_locking_node: *mut c_void) -> bool {
+    let is_second_locking_node = || has_locking_node.cast::<bool>().replace(true);
+    let has_waiting_call = |list: *mut pg_sys::List| may_expression_wait(list.cast(), std::ptr::null_mut());
+    let plan = (*node).plan;
+    let may_wait = match (*plan).type_ {
+        NodeTag::T_LockRows => is_second_locking_node(),
+        NodeTag::T_ModifyTable => {
+            let change = &*plan.cast::<pg_sys::ModifyTable>();
+            let is_plain_insert = change.operation == pg_sys::CmdType::CMD_INSERT
+                && change.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NONE;
+            let lists = [
+                change.returningLists,
+                change.withCheckOptionLists,
+                change.onConflictSet,
+                change.onConflictWhere.cast(),
+            ];
+            !is_plain_insert && is_second_locking_node()
+                || change.partColsUpdated
+                || lists.into_iter().any(has_waiting_call)
+                || may_change_wait(&*node.cast(), is_plain_insert)
+        }
+        NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin => {
+            has_waiting_call((*plan.cast::<pg_sys::Join>()).joinqual)
+        }
+        NodeTag::T_FunctionScan => has_waiting_call((*plan.cast::<pg_sys::FunctionScan>()).functions),
+        _ => false,
+    };
+    may_wait
+        || has_waiting_call((*plan).targetlist)
+        || has_waiting_call((*plan).qual)
+        || pg_sys::planstate_tree_walker(node, Some(may_node_wait), has_locking_node)
+}
+
+/// Only a volatile function can write or lock.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn may_expression_wait(node: *mut Node, context: *mut c_void) -> bool {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn may_function_wait(function: Oid, _context: *mut c_void) -> bool {
+        pg_sys::func_volatile(function) as u8 == pg_sys::PROVOLATILE_VOLATILE
+            && !NONWAITING_FUNCTIONS.contains(&function.to_u32())
+    }
+    !node.is_null()
+        && (pg_sys::check_functions_in_node(node, Some(may_function_wait), context)
+            || pg_sys::expression_tree_walker(node, Some(may_expression_wait), context))
+}
+
+unsafe fn may_change_wait(node: &ModifyTableState, is_plain_insert: bool) -> bool {
+    let conflict_columns = (*node.ps.plan.cast::<pg_sys::ModifyTable>()).onConflictCols;
+    let mut column_lists = ffi::iter_pointers::<pg_sys::List>(node.mt_updateColnosLists);
+    std::slice::from_raw_parts(node.resultRelInfo, node.mt_nrels as usize).iter().any(|target| {
+        let table = target.ri_RelationDesc;
+        let assigned_columns = column_lists.next().unwrap_or(conflict_columns);
+        if (*(*table).rd_rel).relkind as u8 != pg_sys::RELKIND_RELATION
+            || has_before_trigger(target, node.operation, assigned_columns)
+        {
+            return true;
+        }
+        if !relation::is_stored(table) {
+            return false;
+        }
+        // A new unique key waits for its other writers, and the change of an old one for FOR KEY SHARE.
+        let may_change = |&position: &usize| {
+            ffi::get_attributes((*table).rd_att)[position].attgenerated != 0
+                || ffi::iter_integers(assigned_columns).any(|number| number as usize == position + 1)
+        };
+        let layout = relation::get_layout(table);
+        let indexes = layout.primary_key.iter().chain(&layout.secondary_indexes);
+        indexes.filter(|index| index.kind != IndexKind::NonUnique).any(|index| {
+            is_plain_insert
+                || !assigned_columns.is_null()
+                    && index.referenced_columns.as_ref().is_none_or(|positions| positions.iter().any(may_change))
+        })
+    })
+}
+
+unsafe fn has_before_trigger(
+    target: &ResultRelInfo,
+    operation: pg_sys::CmdType::Type,
+    assigned_columns: *mut pg_sys::List,
+) -> bool {
+    target.ri_TrigDesc.as_ref().is_some_and(|triggers| {
+        operation == pg_sys::CmdType::CMD_INSERT && triggers.trig_insert_before_row
+            || operation == pg_sys::CmdType::CMD_DELETE && triggers.trig_delete_before_row
+            || !assigned_columns.is_null() && triggers.trig_update_before_row
+    })
+}

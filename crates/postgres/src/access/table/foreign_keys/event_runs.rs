@@ -1,0 +1,67 @@
+//! Records which row changes follow each other in PostgreSQL's queue of AFTER triggers, which is private.
+//!
+//! A *run* is a series of writes between which no other row of a table with triggers was changed: the inserts of one
+//! command, or deletions from one table in the order of their handles.
+
+use std::cell::RefCell;
+use std::ops::RangeInclusive;
+
+use pgrx::pg_sys::Relation;
+use waterline_transaction::{CommandId, Origin};
+use waterline_types::TableId;
+
+use crate::pg::local::BackendLocal;
+use crate::transaction;
+
+#[derive(Clone, Copy)]
+pub enum RowEvent {
+    Insert(CommandId),
+    /// With the position of the row's handle.
+    Delete(TableId, u64),
+    Update,
+}
+
+struct EventRuns {
+    last_event: RowEvent,
+    /// Ascending ranges of write numbers. Only the last can have a single event.
+    runs: Vec<RangeInclusive<u64>>,
+}
+
+const NO_RUNS: EventRuns = EventRuns { last_event: RowEvent::Update, runs: Vec::new() };
+static RUNS: BackendLocal<RefCell<EventRuns>> = BackendLocal::new(RefCell::new(NO_RUNS));
+
+pub(super) fn clear_runs() {
+    RUNS.replace(NO_RUNS);
+}
+
+pub(super) fn get_write_number(write: Origin) -> Option<u64> {
+    let Origin::Own { number, .. } = write else { return None };
+    Some(number)
+}
+
+/// Must directly follow the write of a row of `table`.
+#[inline]
+pub unsafe fn record_event(table: Relation, event: RowEvent) {
+    if (*table).trigdesc.is_null() {
+        return;
+    }
+    let write = transaction::with(|transaction| Ok(transaction.get_last_origin(0)));
+    let number = get_write_number(write).expect("the last write is an own one");
+    let EventRuns { last_event, runs } = &mut *RUNS.borrow_mut();
+    let continues_run = match (std::mem::replace(last_event, event), event) {
+        (RowEvent::Insert(last_command), RowEvent::Insert(command)) => last_command == command,
+        (RowEvent::Delete(last_table, last_position), RowEvent::Delete(table, position)) => {
+            last_table == table && last_position < position
+        }
+        _ => false,
+    };
+    let last_run = runs.pop_if(|run| continues_run || run.start() == run.end()).filter(|_| continues_run);
+    runs.push(last_run.map_or(number, |run| *run.start())..=number);
+}
+
+/// Returns the numbers from that of `write` to the end of its run, unless it is the last.
+pub(super) fn find_remaining_run(write: Origin) -> Option<RangeInclusive<u64>> {
+    let (number, runs) = (get_write_number(write)?, &RUNS.borrow().runs);
+    let run = runs.get(runs.partition_point(|run| *run.end() <= number))?;
+    run.contains(&number).then(|| number..=*run.end())
+}

@@ -1,0 +1,41 @@
+//! The top layer: loads the extension, and installs the hooks of all layers in order.
+
+pub mod functions;
+pub mod planner;
+
+use pgrx::{pg_guard, pg_sys};
+
+use crate::access::{ctid, executor, index, relation, sequence, slot, table};
+use crate::ddl;
+use crate::pg::{error, huge_pages, settings};
+use crate::session::{self, pool};
+use crate::transaction::{self, barrier, lock_releases, parallel, speculation, spill, temporary_tables, waits};
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn _PG_init() {
+    if !pg_sys::process_shared_preload_libraries_in_progress {
+        error::Report::new("55000", "waterline must be listed in shared_preload_libraries").raise();
+    }
+    huge_pages::align_heap();
+    settings::define_settings();
+    parallel::define_settings();
+    spill::initialize();
+    temporary_tables::install_hooks();
+    slot::initialize_operations();
+    table::initialize_routine();
+    table::install_hooks();
+    index::install_hooks();
+    ctid::install_hooks();
+    lock_releases::install_hooks();
+    relation::install_hooks();
+    transaction::install_hooks();
+    planner::install_hooks();
+    executor::install_hooks();
+    barrier::install_hooks();
+    speculation::install_hooks();
+    ddl::initialize();
+    sequence::initialize();
+    waits::initialize();
+    pool::install_hooks();
+    session::initialize();
+}

@@ -1,0 +1,9 @@
+//! The bottom layer: PostgreSQL's C interface, errors, settings and value encodings.
+
+pub mod builtin;
+pub mod codec;
+pub mod error;
+pub mod ffi;
+pub mod huge_pages;
+pub mod local;
+pub mod settings;

@@ -1,0 +1,153 @@
+//! Connects PostgreSQL's protocol layer to the gateway's mailbox.
+//!
+//! Output is captured by replacing `PqCommMethods`. Input is supplied through the port's `raw_buf`, which PostgreSQL
+//! reads before its socket. Both avoid system calls.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{c_char, c_int, c_void};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+
+use super::output::ERROR_RESPONSE;
+use super::refusal;
+use crate::pg::ffi::call_guarded;
+use crate::pg::local::BackendLocal;
+
+pub const READY_FOR_QUERY: u8 = b'Z';
+/// The length of a Sync message.
+pub const SYNC_BYTES: usize = 5;
+
+/// `PQcommMethods` in `libpq/libpq.h`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct ProtocolMethods {
+    reset: usize,
+    flush: unsafe extern "C-unwind" fn() -> c_int,
+    nonblocking_flush_methods: [usize; 2],
+    put_message: unsafe extern "C-unwind" fn(c_char, *const c_char, usize) -> c_int,
+    put_message_without_blocking: usize,
+}
+
+type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
+
+unsafe extern "C" {
+    static mut PqCommMethods: *const ProtocolMethods;
+    static mut ClientAuthentication_hook: AuthenticationHook;
+    static BlockSig: libc::sigset_t;
+    fn waterline_set_port_input(input: *const u8, byte_count: usize);
+    fn waterline_count_port_input() -> usize;
+    fn waterline_get_port_socket() -> c_int;
+}
+
+static NEXT_AUTHENTICATION_HOOK: BackendLocal<Cell<AuthenticationHook>> = BackendLocal::new(Cell::new(None));
+static SOCKET_METHODS: BackendLocal<Cell<*const ProtocolMethods>> = BackendLocal::new(Cell::new(std::ptr::null()));
+static METHODS: BackendLocal<Cell<Option<ProtocolMethods>>> = BackendLocal::new(Cell::new(None));
+/// The port points into it.
+static INPUT: BackendLocal<RefCell<Bytes>> = BackendLocal::new(RefCell::new(Bytes::new()));
+
+pub unsafe fn install_hooks() {
+    NEXT_AUTHENTICATION_HOOK.set((&raw mut ClientAuthentication_hook).replace(Some(observe_login)));
+}
+
+pub unsafe fn set_input(input: Bytes) {
+    waterline_set_port_input(input.as_ptr(), input.len());
+    INPUT.replace(input);
+}
+
+/// Returns the number of bytes that PostgreSQL can read without its socket.
+pub unsafe fn count_unread_bytes() -> usize {
+    waterline_count_port_input()
+}
+
+/// Returns whether PostgreSQL has input to read within `timeout`.
+pub unsafe fn wait_for_input(timeout: Duration) -> bool {
+    let deadline = Instant::now() + timeout;
+    let mut request = libc::pollfd { fd: waterline_get_port_socket(), events: libc::POLLIN, revents: 0 };
+    while count_unread_bytes() == 0 {
+        let remaining_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as c_int;
+        // A signal interrupts the call.
+        if let ready_count @ 0.. = libc::poll(&mut request, 1, remaining_ms) {
+            return ready_count > 0;
+        }
+    }
+    true
+}
+
+unsafe fn set_methods(methods: ProtocolMethods) {
+    PqCommMethods = (*METHODS.as_ptr()).insert(methods);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_login(port: *mut c_void, status: c_int) {
+    if let Some(hook) = NEXT_AUTHENTICATION_HOOK.get() {
+        call_guarded!(hook(port, status));
+    }
+    super::defaults::record_server_assignments();
+    SOCKET_METHODS.set(PqCommMethods);
+    set_methods(ProtocolMethods { put_message: put_login_message, ..*PqCommMethods });
+}
+
+/// The login ends with the first ReadyForQuery.
+#[pg_guard]
+unsafe extern "C-unwind" fn put_login_message(message_type: c_char, body: *const c_char, length: usize) -> c_int {
+    let socket_methods = SOCKET_METHODS.get();
+    match message_type as u8 {
+        READY_FOR_QUERY if crate::pg::settings::is_pooled() => {
+            set_methods(ProtocolMethods { flush: flush_login, ..*socket_methods })
+        }
+        READY_FOR_QUERY if crate::ddl::is_peer_session() => PqCommMethods = socket_methods,
+        READY_FOR_QUERY => set_methods(ProtocolMethods { put_message: put_dedicated_message, ..*socket_methods }),
+        _ => {}
+    }
+    call_guarded!(((*socket_methods).put_message)(message_type, body, length))
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *const c_char, length: usize) -> c_int {
+    match message_type as u8 {
+        ERROR_RESPONSE => refusal::observe_error(std::slice::from_raw_parts(body.cast(), length)),
+        READY_FOR_QUERY => {
+            crate::transaction::temporary_tables::update_disk_usage();
+            super::interrupts::clear_shortened_timeout();
+            refusal::end_refusal_at_pause();
+        }
+        _ => {}
+    }
+    call_guarded!(((*SOCKET_METHODS.get()).put_message)(message_type, body, length))
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn flush_login() -> c_int {
+    let socket_methods = *SOCKET_METHODS.get();
+    let status = call_guarded!((socket_methods.flush)());
+    PqCommMethods = SOCKET_METHODS.get();
+    super::join_pool();
+    set_methods(ProtocolMethods { put_message, flush, ..socket_methods });
+    super::wait_for_batch();
+    status
+}
+
+/// Whether this call comes from `quickdie`, the handler of SIGQUIT, which alone adds that signal to `BlockSig`. It may
+/// have interrupted any code, so its warning is dropped.
+unsafe fn is_in_quit_handler() -> bool {
+    libc::sigismember(&raw const BlockSig, libc::SIGQUIT) == 1
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn put_message(message_type: c_char, body: *const c_char, length: usize) -> c_int {
+    if !is_in_quit_handler() {
+        let body = if length == 0 { &[] } else { std::slice::from_raw_parts(body.cast::<u8>(), length) };
+        super::output::put_message(message_type as u8, body);
+    }
+    0
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn flush() -> c_int {
+    if !is_in_quit_handler() {
+        super::flush_output();
+    }
+    0
+}

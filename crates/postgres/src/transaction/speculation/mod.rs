@@ -1,0 +1,267 @@
+//! Runs a batch on the row cache, and leaves its commit to the gateway.
+//!
+//! A batch that arrives outside a transaction can be repeated until it has had an effect. Its first transaction may
+//! therefore speculate: if its reads turn out to be outdated, or it raises an error, PostgreSQL ends it in the usual
+//! way, and the gateway drops the output and sends the batch again.
+//!
+//! **Invariant.** The client sees nothing, and nothing happens that cannot be repeated, before the reads are validated.
+//! Whatever might break that calls `barrier::prepare_side_effect` first.
+
+mod sequences;
+mod side_effects;
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, c_char};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, CmdType, NodeTag};
+use waterline_ipc::block_on;
+use waterline_ipc::dispatch::{Attempt, Outcome, SequenceValueList};
+use waterline_transaction::request::CommitRequest;
+
+pub use self::sequences::{
+    discard_sequence_values, has_sequence_grant, record_sequence_grant, return_sequence_value, return_unused_values,
+    take_sequence_value,
+};
+pub use self::side_effects::{check_result_relations, is_stateless_function, prepare_call};
+use crate::pg::error::Report;
+use crate::pg::local::BackendLocal;
+use crate::pg::{ffi, settings};
+use crate::session::pool::{self, output};
+use crate::transaction::catalog::progress;
+use crate::transaction::waits::table_waits;
+use crate::transaction::{self, snapshot};
+
+/// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
+const MAX_CHANGED_ROWS: f64 = 16.0;
+const SERIALIZATION_FAILURE: &[u8] = b"40001";
+const QUERY_CANCELED: &[u8] = b"57014";
+const LOCK_NOT_AVAILABLE: &[u8] = b"55P03";
+/// The C function that reports the errors of PL/pgSQL's RAISE.
+pub const RAISE_ROUTINE: &[u8] = b"exec_stmt_raise";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    /// The batch will not run again.
+    Direct,
+    /// The batch has had no effect, and has not used storage.
+    Repeatable(Attempt),
+    /// As `Direct` once the storage transaction has validated itself.
+    Speculative,
+    /// The batch must run again. It can no longer use storage, commit or send output.
+    Discarded { next_attempt: Attempt },
+    /// PostgreSQL is committing or has committed, and `DEFERRED_REQUEST` is for the gateway.
+    Deferred { is_speculative: bool },
+}
+
+static MODE: BackendLocal<Cell<Mode>> = BackendLocal::new(Cell::new(Mode::Direct));
+static HAS_SPECULATED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static DEFERRED_REQUEST: BackendLocal<RefCell<Option<Box<CommitRequest>>>> = BackendLocal::new(RefCell::new(None));
+static NEXT_LOG_HOOK: BackendLocal<Cell<pg_sys::emit_log_hook_type>> = BackendLocal::new(Cell::new(None));
+
+pub unsafe fn install_hooks() {
+    NEXT_LOG_HOOK.set((&raw mut pg_sys::emit_log_hook).replace(Some(filter_log_entry)));
+    side_effects::install_hooks();
+}
+
+#[inline]
+fn get_mode() -> Mode {
+    if MODE.get() == Mode::Speculative
+        && transaction::with_active(|transaction| transaction.is_speculating()) == Some(false)
+    {
+        MODE.set(Mode::Direct);
+    }
+    MODE.get()
+}
+
+#[inline]
+pub fn is_speculating() -> bool {
+    get_mode() == Mode::Speculative
+}
+
+#[inline]
+pub fn is_reading_cache() -> bool {
+    transaction::with_active(|transaction| transaction.is_reading_cache()) == Some(true)
+}
+
+pub fn has_speculated() -> bool {
+    HAS_SPECULATED.get()
+}
+
+pub fn has_deferred_commit() -> bool {
+    matches!(MODE.get(), Mode::Deferred { .. })
+}
+
+pub fn begin_batch(attempt: Attempt, unused_sequence_values: SequenceValueList) {
+    MODE.set(if attempt == Attempt::Final { Mode::Direct } else { Mode::Repeatable(attempt) });
+    HAS_SPECULATED.set(false);
+    sequences::set_unused_values(unused_sequence_values);
+}
+
+pub fn end_batch() -> (Outcome, SequenceValueList) {
+    let outcome = match get_mode() {
+        Mode::Direct | Mode::Repeatable(_) => Outcome::Final,
+        Mode::Speculative => unreachable!("a speculation ends with its transaction, or before BEGIN"),
+        Mode::Discarded { next_attempt } => Outcome::Discarded { next_attempt },
+        Mode::Deferred { is_speculative } => Outcome::Deferred {
+            request: DEFERRED_REQUEST.take().expect("a deferred commit has a request"),
+            valid_output_bytes: output::get_valid_byte_count(),
+            is_speculative,
+        },
+    };
+    MODE.set(Mode::Direct);
+    (outcome, sequences::take_values())
+}
+
+/// A query that only reads waits once anyway. What gains is a small change, or a call of a user's function.
+unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
+    match statement.commandType {
+        CmdType::CMD_UTILITY => (*statement.utilityStmt).type_ == NodeTag::T_CallStmt,
+        CmdType::CMD_SELECT if statement.hasModifyingCTE => (*statement.planTree).plan_rows <= MAX_CHANGED_ROWS,
+        CmdType::CMD_SELECT => statement.relationOids.is_null() && !statement.invalItems.is_null(),
+        _ => (*statement.planTree).lefttree.as_ref().is_some_and(|source| source.plan_rows <= MAX_CHANGED_ROWS),
+    }
+}
+
+/// Must run before each statement. The first one of a batch may begin a speculation.
+#[inline]
+pub unsafe fn begin_statement(statement: &pg_sys::PlannedStmt) {
+    pool::interrupts::check_statement_start(statement.utilityStmt);
+    match MODE.get() {
+        Mode::Repeatable(attempt) => begin_speculation(statement, attempt),
+        _ if statement.commandType == CmdType::CMD_UTILITY && !is_worth_speculating(statement) => validate(),
+        _ => {}
+    }
+}
+
+unsafe fn begin_speculation(statement: &pg_sys::PlannedStmt, attempt: Attempt) {
+    MODE.set(Mode::Direct);
+    if !settings::is_speculation_enabled()
+        || !is_worth_speculating(statement)
+        || snapshot::uses_transaction_snapshot()
+        || settings::get_read_lsn().is_some()
+        || transaction::with_active(|_| ()).is_some()
+    {
+        return;
+    }
+    output::begin_speculative_output();
+    snapshot::discard_position();
+    HAS_SPECULATED.set(true);
+    if attempt == Attempt::Locking {
+        transaction::with(|transaction| block_on(transaction.speculate_without_cache()));
+        MODE.set(Mode::Speculative);
+    } else if let Some((_, schema_lsn)) = transaction::with(|transaction| Ok(transaction.begin_speculation())) {
+        MODE.set(Mode::Speculative);
+        progress::wait_for_schema(schema_lsn);
+    }
+}
+
+/// Makes the speculating batch run again, without speculating.
+pub fn discard_attempt() {
+    MODE.set(Mode::Discarded { next_attempt: Attempt::Final });
+}
+
+/// Raises an error that `WHEN OTHERS` does not catch if the batch must run again.
+#[inline]
+pub fn check_not_discarded() {
+    if let Mode::Discarded { .. } = MODE.get() {
+        Report::new("P0004", "the speculation has failed").raise();
+    }
+}
+
+/// Makes sure that the batch will not run again, or raises the error that makes it do so.
+#[inline]
+pub fn validate() {
+    match get_mode() {
+        Mode::Direct | Mode::Deferred { .. } => {}
+        Mode::Repeatable(_) => MODE.set(Mode::Direct),
+        Mode::Speculative => {
+            transaction::with(|transaction| block_on(transaction.validate_speculation()));
+            MODE.set(Mode::Direct);
+        }
+        Mode::Discarded { .. } => check_not_discarded(),
+    }
+}
+
+/// Like `validate`, where no error can be raised. Returns whether it succeeded.
+pub fn try_validate() -> bool {
+    let is_valid = match get_mode() {
+        Mode::Direct | Mode::Repeatable(_) => true,
+        Mode::Speculative => {
+            transaction::with_active(|transaction| block_on(transaction.validate_speculation()).is_ok()) == Some(true)
+        }
+        Mode::Discarded { .. } | Mode::Deferred { .. } => return false,
+    };
+    MODE.set(if is_valid { Mode::Direct } else { Mode::Discarded { next_attempt: Attempt::Final } });
+    is_valid
+}
+
+/// These errors end a wait or the session, and say nothing about the rows that were read, unless RAISE chose `sqlstate`.
+/// If the wait reporter's cancellation coincides with a client's or with `statement_timeout`, the gateway reports that.
+fn is_final_error(sqlstate: &[u8], routine: &[u8]) -> bool {
+    matches!(sqlstate, LOCK_NOT_AVAILABLE | [b'5', b'7' | b'8', ..])
+        && routine != RAISE_ROUTINE
+        && !(sqlstate == QUERY_CANCELED && table_waits::was_canceled())
+}
+
+/// Must run before an error is sent. Returns whether the output since `mark_valid_output` must be dropped.
+pub fn handle_error(sqlstate: &[u8], routine: &[u8], is_fatal: bool) -> bool {
+    if !is_fatal
+        && is_final_error(sqlstate, routine)
+        && matches!(get_mode(), Mode::Speculative | Mode::Discarded { .. })
+    {
+        // An outdated read may have chosen the lock, and the statements before the one that failed must show their results.
+        if sqlstate == LOCK_NOT_AVAILABLE {
+            return !try_validate();
+        }
+        // Only cached reads need a request for their validation, which would outlast the timeout or cancellation.
+        if !is_reading_cache() && try_validate() {
+            return false;
+        }
+    }
+    let mode = get_mode();
+    let is_unvalidated = !matches!(mode, Mode::Direct | Mode::Repeatable(_));
+    MODE.set(match mode {
+        _ if !is_unvalidated || is_fatal || is_final_error(sqlstate, routine) => Mode::Direct,
+        Mode::Deferred { is_speculative: false } => Mode::Direct,
+        // A conflict suggests a hot row, which a waiter that accepts no hand-over would stall for a whole commit.
+        _ if sqlstate == SERIALIZATION_FAILURE => Mode::Discarded { next_attempt: Attempt::Locking },
+        _ => Mode::Discarded { next_attempt: Attempt::Final },
+    });
+    is_unvalidated
+}
+
+/// Leaves the request that ends the transaction, if any, to the gateway.
+pub fn defer_commit(take_request: impl FnOnce() -> Option<Box<CommitRequest>>) {
+    let is_speculative = is_speculating();
+    let request = take_request();
+    if !is_speculative {
+        output::mark_valid_output();
+    }
+    MODE.set(if request.is_some() { Mode::Deferred { is_speculative } } else { Mode::Direct });
+    DEFERRED_REQUEST.replace(request);
+}
+
+/// Must run before the storage transaction rolls back.
+pub fn abort_transaction() {
+    MODE.set(match get_mode() {
+        // A procedure goes on after its ROLLBACK, with what it has read.
+        Mode::Speculative => Mode::Discarded { next_attempt: Attempt::Final },
+        mode @ Mode::Discarded { .. } => mode,
+        Mode::Direct | Mode::Repeatable(_) | Mode::Deferred { .. } => Mode::Direct,
+    });
+}
+
+/// Keeps an error that the client will not see out of the server's log.
+#[pg_guard]
+unsafe extern "C-unwind" fn filter_log_entry(entry: *mut pg_sys::ErrorData) {
+    let get_text = |text: *const c_char| if text.is_null() { &[][..] } else { CStr::from_ptr(text).to_bytes() };
+    if (*entry).elevel == pg_sys::PGERROR as i32
+        && matches!(get_mode(), Mode::Speculative | Mode::Discarded { .. })
+        && !is_final_error(get_text(pg_sys::unpack_sql_state((*entry).sqlerrcode)), get_text((*entry).funcname))
+    {
+        (*entry).output_to_server = false;
+    } else if let Some(hook) = NEXT_LOG_HOOK.get() {
+        ffi::call_guarded!(hook(entry));
+    }
+}

@@ -1,14 +1,0 @@
-# DISTINCT above a join returned each group many times
-
-Found by a model that tested leads.
-
-**Symptom.** 9,203 rows instead of 250.
-
-**Cause.** The false order of [order_after_join_of_ordered_inputs](bug-order_after_join_of_ordered_inputs.md). The aggregation emitted a
-group at each change of key.
-
-**Fix.** The same: an aggregation sees no order but that of a sort that was added for it.
-
-**Cost.** An aggregation of sorted rows uses a hash table. Not measured by itself.
-
-**Test.** `tests/regressions/test_duplicate_groups_after_join.py`, which fails on a0916a8.

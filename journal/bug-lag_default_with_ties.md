@@ -1,13 +1,0 @@
-# `lag` with a default returned NULL
-
-Found by a model that tested leads.
-
-**Symptom.** With ties in the order and a second window, `lag(quantity, 1, 0)` was NULL in one row of each partition.
-
-**Cause.** The value and the test for the partition's edge are two calls, and another window's sort lay between them.
-
-**Fix.** That of [moving_average_with_ties](bug-moving_average_with_ties.md). The order of the generated names no longer matters.
-
-**Cost.** None beyond that fix.
-
-**Test.** `tests/regressions/test_lag_default_with_ties.py`, which fails on a0916a8.

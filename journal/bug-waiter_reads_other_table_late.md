@@ -1,5 +1,0 @@
-# waiter_reads_other_table_late
-
-- **Found by:** A model that tested the fixes of lock waits, sequences and the gateway.
-- **Symptom, cause, fix and cost:** Those of [first_read_follows_wait](bug-first_read_follows_wait.md), which was found independently.
-- **Test:** `tests/regressions/test_waiter_reads_other_table_late.py`.

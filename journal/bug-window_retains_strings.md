@@ -1,10 +1,0 @@
-# A window function keeps the text of the rows that it has returned (open for arguments)
-
-Found by a model that tested the query server's memory limits.
-
-- **Symptom.** Ranking 9,000 rows by 100 kB each took 959 MiB with a budget of 512.
-- **Cause.** DataFusion's window operator concatenates each batch with the rows that it still needs. A concatenation of string views refers to every buffer of both, so no buffer is released.
-- **Fix.** The operator gets inline substitutes, which for a key number its runs of equal values, and a queue restores the text in its output. The ranking takes 146 MiB.
-- **Open.** A function needs its argument's real values, so `lag(label)` still takes 959 MiB. Strings without views would release them, but the operator would copy all waiting text for each batch, which is quadratic in a large peer group. That was not built.
-- **Cost.** 16 bytes for each waiting row and text column, and one more comparison for each text key. Not measured.
-- **Test.** `tests/regressions/test_window_retains_strings.py`

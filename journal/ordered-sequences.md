@@ -1,50 +1,0 @@
-# Sequences that ascend across the cluster
-
-## Problem
-
-With [a range for each node](sequence-ranges.md), a default `serial` gave 51, 64, 52 on two nodes, so a consumer of `WHERE id > last` missed rows.
-Six fixes had each renewed the range after one more kind of lock, and [foreign key checks](bug-implicit_lock_keeps_sequence_range.md) were still open.
-
-## Options
-
-| Option | Result |
-|---|---|
-| A log record for each request | Not built. Each insert would wait for two syncs |
-| A lease that moves between compute nodes | Not built. Free with one writing node, but a paused holder blocks the others or needs a clock |
-| A counter in the leader's memory, reserved in the log (chosen) | One round trip without a sync. The term is confirmed in parallel, as for a read position |
-
-## Details that mattered
-
-- **Bulk statements** take doubling ranges and return the rest. A return names its grant, not a value: a retried return could otherwise
-  give back values that another session had taken since.
-- **A failed speculation cannot keep its values.** Its next attempt may read a row with a greater id. It returns them, and gets the same ones if nobody
-  came between.
-- **Deferred locks** are taken before the request, and the speculation continues. Ending it had caused `ended_speculation_overflows_row_queue`.
-- **Pending duplicate checks** run before the request too. An insert can wait like any other lock, and undoing the calls after a duplicate then never
-  crosses a grant. The price is that a bulk load no longer checks keys in the background.
-
-## What failed
-
-- Ranges of up to 16,384 values that ended after 10 ms. On a busy machine four concurrent loads of 125,000 rows used 734,799 values. With 4,000 values and 25 ms,
-  changed together, they use 503,097 to 509,291.
-- Sharing a range between a function's statements after 16 calls. One bulk statement then let the next one take a value before an insert's wait had ended.
-  The threshold now counts statements.
-
-## Cost
-
-Development builds, one compute node, on a machine with a load average of about 60 on 32 cores. Old and new ran alternately, three times each. The counts
-are dependable and the times are not. A request is one from a backend to its gateway, without the commit.
-
-| Load | Requests before | Requests after | Messages to the leader | Before | After |
-|---|---|---|---|---|---|
-| 2,000 single inserts, 1 client | 112-211 | 2,098-2,128 | 2,000 | 253, 473, 429 a second | 358, 426, 331 |
-| 32,000 single inserts, 64 clients | 94-118 | about 32,100 | 6,610-7,988 | 8,694, 11,987, 13,345 a second | 5,916, 7,021, 6,639 |
-| 300 VALUES lists of 100 rows | about 370 | about 630 | 300 | 288, 263, 263 a second | 254, 173, 276 |
-| INSERT ... SELECT, 500,000 rows | about 224 | about 318 | 139 | 1.11, 0.99, 1.12 s | 1.36, 1.57, 1.40 s |
-| COPY, 500,000 rows | about 200 | about 300 | 139 | 1.10, 0.83, 1.15 s | 1.23, 1.35, 1.04 s |
-| Upsert, 5,000 rows | about 5,100 | 5,347-5,689 | 154-303 | 3.08, 1.95, 3.35 s | 1.65, 3.96, 2.35 s |
-| Order workload, 16,000 transactions, 32 clients. It has CACHE 100 | 11,117-11,333 | 10,897-11,140 | 0 | 1,478, 5,196, 4,649 a second | 4,676, 5,421, 3,340 |
-| The same again with CACHE 1, and a warm row cache | 5,051-5,282 | 14,830-15,031 | 5,685-6,216 | 1,996, 4,935, 5,285 a second | 3,320, 4,976, 2,853 |
-
-The 2,000 single inserts made about 2,020 log entries both before and after. An insert with CACHE 1 also loses its key reservation, so its commit
-checks the key at the lock owner: it takes three round trips instead of one.
