@@ -23,8 +23,12 @@ enum Command {
     Demo(Forwarded),
     /// Run the linters, the Rust tests and the cluster tests. With arguments, run only pytest with them
     Test(Forwarded),
-    /// Run rustfmt, Clippy, ruff and mypy
+    /// Run rustfmt, Clippy, ruff and mypy, and check the extension's layers and the known issues
     Lint,
+    /// Generate docs/known-issues.md from the tests' xfail marks
+    KnownIssues,
+    /// Merge changelog/ into CHANGELOG.md under the heading NAME, and generate the journal's index
+    ReleaseNotes { name: String },
     /// Benchmark a release build; see `cargo xtask bench --help`
     Bench(Forwarded),
     /// Benchmark a cluster from several machines; see `cargo xtask bench-distributed --help`
@@ -92,6 +96,8 @@ fn main() -> Result<()> {
         Command::Demo(forwarded) => run_python_module(shell, Profile::Dev, "bench.demo", &forwarded.arguments),
         Command::Test(forwarded) => run_tests(shell, &forwarded.arguments),
         Command::Lint => run_linters(shell),
+        Command::KnownIssues => run_script(shell, "known_issues", &[]),
+        Command::ReleaseNotes { name } => run_script(shell, "release_notes", &[&name]),
         Command::Bench(forwarded) => run_python_module(shell, Profile::Release, "bench", &forwarded.arguments),
         Command::BenchDistributed(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.distributed", &forwarded.arguments)
@@ -169,6 +175,12 @@ fn run_python_module(shell: &Shell, profile: Profile, module: &str, arguments: &
     Ok(command.env("WATERLINE_BINARY", binary).env("PYTHONPATH", shell.current_dir().join("tests")).run()?)
 }
 
+/// Runs a Python script of this directory, which needs no build.
+fn run_script(shell: &Shell, name: &str, arguments: &[&str]) -> Result<()> {
+    let python = tools::install_python(shell)?;
+    Ok(cmd!(shell, "{python} xtask/{name}.py {arguments...}").run()?)
+}
+
 fn run_linters(shell: &Shell) -> Result<()> {
     install_build_tools(shell)?;
     run_python_linters(shell)?;
@@ -179,6 +191,8 @@ fn run_python_linters(shell: &Shell) -> Result<()> {
     let python = tools::install_python(shell)?;
     cmd!(shell, "{python} -m ruff format --check").run()?;
     cmd!(shell, "{python} -m ruff check").run()?;
+    run_script(shell, "layers", &[])?;
+    run_script(shell, "known_issues", &["--check"])?;
     Ok(cmd!(shell, "{python} -m mypy").run()?)
 }
 

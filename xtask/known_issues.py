@@ -1,0 +1,58 @@
+"""Generates docs/known-issues.md from the `xfail` marks of the tests."""
+
+import argparse
+import ast
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[1]
+PAGE_PATH = REPOSITORY_DIRECTORY / "docs/known-issues.md"
+HEADINGS = {"lost data": "Lost or corrupt data", "wrong answer": "Wrong answers", "hang": "Hangs", "other": "Other"}
+INTRODUCTION = """# Known issues
+
+Each has a test that is expected to fail. `cargo xtask known-issues` generates this page from the `xfail` marks.
+"""
+
+
+def iter_reasons(test_path: Path) -> Iterator[tuple[str, str]]:
+    """Yields each mark's category and description. Its `reason` is a string literal or a constant of the module."""
+    module = ast.parse(test_path.read_text())
+    constants = {ast.unparse(node.targets[0]): node.value for node in module.body if isinstance(node, ast.Assign)}
+    for call in ast.walk(module):
+        if isinstance(call, ast.Call) and isinstance(call.func, ast.Attribute) and call.func.attr == "xfail":
+            reason = next((keyword.value for keyword in call.keywords if keyword.arg == "reason"), None)
+            if isinstance(reason, ast.Name):
+                reason = constants.get(reason.id)
+            text = str(reason.value) if isinstance(reason, ast.Constant) else ""
+            category, _, description = text.partition(": ")
+            if category not in HEADINGS or not description:
+                expected = f"'CATEGORY: description' with a category of {list(HEADINGS)}"
+                raise ValueError(f"{test_path}:{call.lineno}: the xfail reason is {text!r}; expected {expected}")
+            yield category, description
+
+
+def render_page(repository_directory: Path) -> str:
+    lines: dict[str, set[str]] = {category: set() for category in HEADINGS}
+    for path in (repository_directory / "tests").rglob("test_*.py"):
+        for category, description in iter_reasons(path):
+            link = f"[Test](../{path.relative_to(repository_directory)})"
+            lines[category].add(f"- `{path.stem.removeprefix('test_')}`: {description} {link}.\n")
+    return INTRODUCTION + "".join(
+        f"\n## {heading}\n\n" + ("".join(sorted(lines[category])) or "None is known.\n")
+        for category, heading in HEADINGS.items()
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--check", action="store_true", help="fail if the page is outdated, and write nothing")
+    page = render_page(REPOSITORY_DIRECTORY)
+    if not parser.parse_args().check:
+        PAGE_PATH.write_text(page)
+    elif PAGE_PATH.read_text() != page:
+        sys.exit("docs/known-issues.md differs from the xfail marks; run `cargo xtask known-issues`")
+
+
+if __name__ == "__main__":
+    main()
