@@ -1,4 +1,4 @@
-"""A lost node can be started at another address, as docs/operations/operations.md says of a log node ("Start it anywhere")."""
+"""A lost node can be started at another address, as the manual says of a log node ("Start it anywhere")."""
 
 import pytest
 

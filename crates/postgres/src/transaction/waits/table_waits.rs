@@ -136,7 +136,7 @@ pub fn end_transaction() {
 }
 
 /// Returns whether `process` waits for a table lock, and the reporter has yet to act on that wait.
-pub(super) unsafe fn is_unlisted(process: *mut PGPROC) -> bool {
+pub unsafe fn is_unlisted(process: *mut PGPROC) -> bool {
     if process.is_null() {
         return false;
     }
@@ -158,7 +158,7 @@ pub unsafe fn is_wait_listed(pid: i32) -> bool {
 
 /// The reporter's transaction, which keeps the positions of the waits readable.
 #[derive(Default)]
-pub(super) struct PositionHolder {
+pub struct PositionHolder {
     storage: Option<StorageTransaction>,
     oldest_lsn: Option<Lsn>,
 }
