@@ -23,6 +23,8 @@ fn quick_seeds_keep_every_promise() {
         "validations before the commit",
         "duplicate keys",
         "increments",
+        "confirmed provisional locks",
+        "revoked provisional locks",
         "sequence grants",
         "positions without a read index",
     ] {
