@@ -7,11 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster
+from harness.sessions import open_sessions
 
-XFAIL_REASON = (
-    "hang: ALTER TABLE never gets its lock while writers of two other nodes queue for one row, and one node's turns "
-    "are over 4 s apart."
-)
 # The queue of 14 writers takes 10.5 seconds, and a writer of compute-1 gets the row every 5.25 seconds.
 LOCK_SECONDS = 0.75
 WRITER_COMPUTE_INDEXES = [1, 2, 2, 2, 2, 2, 2] * 2
@@ -51,10 +48,24 @@ def add_column_beside_writers(cluster: Cluster, compute_indexes: list[int]) -> N
             writer.result()
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_writers_on_two_nodes(three_node_cluster: Cluster):
     add_column_beside_writers(three_node_cluster, WRITER_COMPUTE_INDEXES)
 
 
 def test_writers_on_one_node_control(three_node_cluster: Cluster):
     add_column_beside_writers(three_node_cluster, [1] * len(WRITER_COMPUTE_INDEXES))
+
+
+def test_remote_row_holder_passes_queued_request(three_node_cluster: Cluster):
+    """The chain from the table's holder leads through a third node to a session behind the DDL's request."""
+    with open_sessions(three_node_cluster, 0, 1, 2, 1) as (migration, table_holder, remote_holder, last_holder):
+        migration.run_checked("CREATE TABLE orders (); CREATE TABLE counters AS SELECT generate_series(1, 2) AS id")
+        first_lock, second_lock = (f"SELECT FROM counters WHERE id = {row_id} FOR UPDATE" for row_id in (1, 2))
+        last_holder.run_checked(f"BEGIN; {second_lock}")
+        futures = [
+            remote_holder.start_blocked(f"BEGIN; {first_lock}; {second_lock}; COMMIT"),
+            table_holder.start_blocked(f"BEGIN; TABLE orders; {first_lock}; COMMIT"),
+            migration.start_blocked("ALTER TABLE orders ADD note text"),
+        ]
+        last_holder.run_checked("TABLE orders; COMMIT")
+        assert [future.result().sqlstate for future in futures] == [None] * 3

@@ -1,11 +1,12 @@
 //! The client's part in the wait-for graph that the page servers keep.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::identity;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use waterline_protocol::log::ReadPosition;
-use waterline_protocol::page::{GetWaitEdges, PageRequest, Participant, ReportWaits, WaitEdge};
+use waterline_protocol::page::{GetWaitEdges, GetWaitGraph, PageRequest, Participant, ReportWaits, WaitEdge};
 use waterline_protocol::transport::Call;
 use waterline_types::{Result, ShardId, ShardSet, TransactionId, error};
 
@@ -43,13 +44,18 @@ impl RecentWaits {
 }
 
 impl Client {
-    async fn collect_edges<C>(&self, shards: ShardSet, request: C) -> Result<Vec<WaitEdge>>
+    async fn collect_edges<C>(
+        &self,
+        shards: ShardSet,
+        request: C,
+        get_edges: fn(C::Reply) -> Vec<WaitEdge>,
+    ) -> Result<Vec<WaitEdge>>
     where
-        C: Call<PageRequest, Reply = Vec<WaitEdge>> + Clone,
+        C: Call<PageRequest> + Clone,
     {
         let mut edges = Vec::new();
         let accept_reply = |_: &ShardSet, reply| {
-            edges.extend(reply);
+            edges.extend(get_edges(reply));
             Ok(())
         };
         let call = self.0.router.call_shards(shards, Target::LockOwner, |_| request.clone(), accept_reply);
@@ -60,7 +66,11 @@ impl Client {
     }
 
     async fn fetch_own_edges(&self) -> Result<Vec<WaitEdge>> {
-        self.collect_edges(ShardSet::ALL, GetWaitEdges { session: self.0.session.get_id() }).await
+        self.collect_edges(ShardSet::ALL, GetWaitEdges { session: self.0.session.get_id() }, identity).await
+    }
+
+    pub(crate) async fn fetch_wait_graph(&self) -> Result<Vec<WaitEdge>> {
+        self.collect_edges(ShardSet::ALL, GetWaitGraph, |graph| graph.edges).await
     }
 
     /// Omits the waits of speculations, and those that await their position.
@@ -121,6 +131,6 @@ impl Client {
 
     /// One page server is enough, because they exchange their edges.
     pub(crate) async fn report_waits(&self, report: ReportWaits) -> Result<Vec<WaitEdge>> {
-        self.collect_edges(ShardSet::from_iter([ShardId(0)]), report).await
+        self.collect_edges(ShardSet::from_iter([ShardId(0)]), report, identity).await
     }
 }

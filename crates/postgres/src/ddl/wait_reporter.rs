@@ -81,9 +81,9 @@ impl Report {
         let yielded_pids = report.fail_yielding_requests(&waits);
         for wait in waits.into_iter().filter(|wait| !yielded_pids.contains(&(*wait.waiter).pid)) {
             let pid = (*wait.waiter).pid;
+            report.waiting_pids.insert(pid);
             // Another node's request leaves the queue from time to time.
             if !(wait.is_queued_behind && report.clients.contains_key(&wait.holder_pid)) {
-                report.waiting_pids.insert(pid);
                 let edge = WaitEdge {
                     waiter: report.get_participant(pid),
                     request_number: (*wait.waiter).vxid.lxid,

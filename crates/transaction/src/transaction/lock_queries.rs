@@ -74,6 +74,12 @@ impl<S: Storage> Transaction<S> {
         expect_reply!(reply, Reply::LockWaits(waits) => Ok(waits))
     }
 
+    /// Returns the waits of all clients, and those that compute nodes have reported.
+    pub async fn fetch_wait_graph(&mut self) -> Result<Vec<WaitEdge>> {
+        let reply = self.execute_request(Access::Independent, |_| Request::GetWaitGraph).await?;
+        expect_reply!(reply, Reply::WaitGraph(edges) => Ok(edges))
+    }
+
     /// Returns the edges of the previous report that must fail to break a deadlock.
     pub async fn report_waits(&mut self, node: u32, edges: Vec<WaitEdge>) -> Result<Vec<WaitEdge>> {
         let request = Request::ReportWaits(ReportWaits { node, edges });

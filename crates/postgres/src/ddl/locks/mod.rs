@@ -8,6 +8,7 @@ pub mod dependencies;
 pub mod fence;
 pub mod missed;
 pub mod order;
+pub mod wait_chains;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};

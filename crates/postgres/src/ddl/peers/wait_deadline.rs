@@ -3,7 +3,7 @@
 //! The timeout is short, so that the other node notices a cancellation or a failure of this one. But a request that leaves
 //! the lock's queue lets new transactions pass, which may outlast each of its attempts.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::ffi::c_int;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use pgrx::pg_sys;
 
 use super::nodes::find_peer_transaction;
+use crate::ddl::locks::wait_chains::WaitChains;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
 use crate::session::pool::interrupts::disable_timeout;
@@ -76,10 +77,12 @@ pub unsafe fn run_with_deadline(serve_request: impl FnOnce()) {
 pub unsafe fn extend_wait(token: u64, timeout: Duration) {
     /// A session extends only one attempt.
     static HOLDER_COUNT: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
+    let chains = LazyCell::new(|| WaitChains::fetch_graph());
+    let has_only_row_waits = |pid| chains.as_ref().is_ok_and(|chains| chains.has_only_row_waits(pid));
     let can_extend = |pid| {
         let holders = waits::list_local_holders(pid);
         let has_advanced = holders.len() < HOLDER_COUNT.replace(holders.len());
-        !holders.is_empty() && (has_advanced || !waits::has_external_wait(&holders))
+        !holders.is_empty() && (has_advanced || !waits::has_external_wait(&holders, has_only_row_waits))
     };
     let mut entries = get_state().peer_transactions.iter();
     let entry = entries.find(|entry| entry.token.load(SeqCst) == token && can_extend(entry.pid.load(SeqCst)));

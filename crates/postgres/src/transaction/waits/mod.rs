@@ -63,14 +63,16 @@ pub unsafe fn list_local_holders(pid: i32) -> BTreeSet<i32> {
     waits.filter(|wait| (*wait.waiter).pid == pid).map(|wait| wait.holder_pid).collect()
 }
 
-/// Returns whether one of `pids` waits for another node, the catalog or a lock, except for a row that another of them holds.
-pub unsafe fn has_external_wait(pids: &BTreeSet<i32>) -> bool {
+/// Returns whether one of `pids` waits for another node, the catalog or a lock. A row does not count if another of them
+/// holds it, or if `has_only_row_waits` returns true for the waiter's pid.
+pub unsafe fn has_external_wait(pids: &BTreeSet<i32>, has_only_row_waits: impl Fn(i32) -> bool) -> bool {
     let waits = LazyCell::new(|| store::try_run_separately(|storage| block_on(storage.list_lock_waits())));
     pids.iter().filter_map(|&pid| pg_sys::BackendPidGetProc(pid).as_mut()).any(|process| {
         !process.waitLock.is_null()
             || match get_wait_event(process).load(Ordering::Relaxed) {
                 LOCK_WAIT_EVENT => {
                     !waits.as_ref().is_ok_and(|waits| list_holder_pids(waits, process.pid).is_subset(pids))
+                        && !has_only_row_waits(process.pid)
                 }
                 event => [crate::ddl::peers::PEER_WAIT_EVENT, pg_sys::PG_WAIT_EXTENSION].contains(&event),
             }
