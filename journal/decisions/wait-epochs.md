@@ -34,6 +34,10 @@ Without the guess, an UPDATE that calls a stable function can wait in the gatewa
 [queued_update_takes_late_snapshot](../bugs/queued_update_takes_late_snapshot.md). So a stalled queue gives its waiters a position too. Applying that at once would turn
 every waiting increment into an exclusive lock, so the next attempt speculates until its first statement reads at its snapshot.
 
+A snapshot first gave up its wait's position if its table had got an index meanwhile, as it does after a rewrite. Run on stock PostgreSQL, that test returned 10, against
+11 here. The snapshot now keeps the position, and gets 40001 if its plan uses the index. Hiding the index from the planner was rejected: a volatile function's
+statements are planned under their caller's older snapshot, and would lose the index too.
+
 ## Cost
 
 - No request for an uncontended lock or insert: `tests/transactions/test_request_counts.py` is unchanged. A statement with a user's function no longer requests a position that it does not use.

@@ -29,11 +29,15 @@ def test_statement_after_the_wait_sees_the_holder(shared_cluster: Cluster, setup
     assert run_during_price_change(shared_cluster, "BEGIN; LOCK prices", setup_sql, statement) == "11,10"
 
 
-@pytest.mark.parametrize("change", ["ALTER amount TYPE bigint", "ADD UNIQUE (id, amount)"])
-def test_first_read_follows_the_rewrite_that_it_waited_for(shared_cluster: Cluster, change: str) -> None:
+def test_first_read_follows_the_rewrite_that_it_waited_for(shared_cluster: Cluster) -> None:
     """PostgreSQL shows an earlier snapshot a rewritten table as empty."""
-    lock_sql = f"BEGIN; ALTER TABLE prices {change}"
+    lock_sql = "BEGIN; ALTER TABLE prices ALTER amount TYPE bigint"
     assert run_during_price_change(shared_cluster, lock_sql, "BEGIN", "SELECT get_stable_price()") == "11"
+
+
+def test_new_index_does_not_move_the_snapshot(shared_cluster: Cluster) -> None:
+    lock_sql = "BEGIN; ALTER TABLE prices ADD UNIQUE (id, amount)"
+    assert run_during_price_change(shared_cluster, lock_sql, "BEGIN", "SELECT get_stable_price()") == "10"
 
 
 @pytest.mark.parametrize("setup_sql", [f"SELECT {PRICE}", "BEGIN"], ids=["cached", "block"])

@@ -14,7 +14,6 @@ use waterline_transaction::request::FirstRead;
 use waterline_transaction::{ReadPosition, Snapshot};
 use waterline_types::{ColumnMask, Lsn, Result, TableId};
 
-use crate::access::relation;
 use crate::ddl;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
@@ -288,17 +287,14 @@ unsafe fn use_position(epoch: Epoch, current_lsn: Lsn) -> Lsn {
     lsn
 }
 
-/// Gives up the positions of waits at which `table` or one of its indexes did not exist. `snapshot` has read nothing at them, so
+/// Gives up the positions of waits at which the storage of `table` did not exist. `snapshot` has read nothing at them, so
 /// its statement can instead follow the DDL that it has waited for.
 #[inline]
 unsafe fn skip_positions_before_rewrite(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) {
     let Some(epoch) = is_mvcc(snapshot).then(|| get_statement_epoch(snapshot)).flatten() else { return };
     while let Some(position) = epochs::find_position(epoch).filter(|position| !position.is_used) {
         let current_lsn = get_current_lsn();
-        let is_newer = |relation| !past::exists_at(relation, position.lsn) && past::exists_at(relation, current_lsn);
-        let layout = relation::get_layout(table);
-        let mut indexes = layout.secondary_indexes.iter().map(|index| relation::open_relation(index.oid));
-        if position.lsn >= ddl::get_schema_lsn() || !is_newer(table) && !indexes.any(|index| is_newer(index.as_ptr())) {
+        if past::exists_at(table, position.lsn) || !past::exists_at(table, current_lsn) {
             return;
         }
         epochs::discard_unused_position(epoch);
