@@ -55,6 +55,7 @@ pub struct SqlType {
     pub was_primary_key: bool,
     /// These three describe the column's collation, or the database's if the type has none.
     pub has_byte_order: bool,
+    /// Also false if an element, field or bound is `citext` or has a nondeterministic collation.
     pub has_byte_equality: bool,
     /// Whether the collation is the built-in `C.UTF-8`.
     pub has_default_case_rules: bool,

@@ -55,6 +55,21 @@ def test_collations_domains_and_arrays_are_refused(cluster: Cluster) -> None:
     assert cluster.query("FROM accounts__partial", "duckdb") == [(1, "a")]
 
 
+def test_components_of_user_defined_types_are_refused(cluster: Cluster) -> None:
+    cluster.query(
+        """CREATE COLLATION accentless (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
+           CREATE DOMAIN login AS citext; CREATE TYPE contact AS (id int, logins login[]);
+           CREATE TYPE person AS (name text COLLATE accentless); CREATE TYPE label AS (name text);
+           CREATE TYPE login_range AS RANGE (subtype = citext);
+           CREATE TYPE name_range AS RANGE (subtype = text, collation = accentless);
+           CREATE TABLE teams (label label, logins login[], leader contact, members contact[], founder person,
+               login_range login_range, name_ranges name_multirange);
+           INSERT INTO teams VALUES (ROW('a'))"""
+    )
+    cluster.tier()
+    assert cluster.query("FROM teams__partial", "duckdb") == [("(a)",)]
+
+
 def test_setting_serves_plain_text(start_cluster) -> None:
     cluster: Cluster = start_cluster({"analytics.allow_plain_text_comparison": True}, computes=1)
     cluster.query(SCHEMA)

@@ -7,7 +7,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::schema::IndexCoverage;
 use waterline_types::{ControlState, Result, SqlType, TableDescriptor};
 
-use super::sql_types::add_sql_types;
+use super::sql_types::{add_sql_types, contains_nondeterministic_text};
 use crate::ddl::publish::descriptors::get_concurrent_change;
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::store::{self, Storage};
@@ -52,15 +52,22 @@ unsafe fn list_corrections(control: &ControlState) -> Vec<CatalogChange> {
     changes
 }
 
-/// Adds the SQL types that format version 1 lacks, and hides an unpopulated materialized view. Returns `None` if `table` is correct.
+/// Format version 1 has no SQL types, and up to version 3 `has_byte_equality` ignores the components of a type.
+unsafe fn has_outdated_sql_types(table: &TableDescriptor) -> bool {
+    let mut sql_types = table.columns.iter().filter(|column| !column.is_dropped).flat_map(|column| &column.sql_type);
+    table.lacks_sql_types()
+        || sql_types.any(|sql_type| sql_type.has_byte_equality && contains_nondeterministic_text(sql_type.oid.into()))
+}
+
+/// Updates the SQL types, and hides an unpopulated materialized view. Returns `None` if `table` is correct.
 unsafe fn correct_table(table: &TableDescriptor) -> Option<TableDescriptor> {
     let [namespace, name] = [&table.namespace, &table.name].map(|text| CString::new(&**text).unwrap_or_default());
     let oid = pg_sys::get_relname_relid(name.as_ptr(), pg_sys::get_namespace_oid(namespace.as_ptr(), true));
     let class = catalog::find_cached_row(pg_sys::SysCacheIdentifier::RELOID, oid);
     let is_hidden = class.is_some_and(|row| !catalog::get_form::<pg_sys::FormData_pg_class>(row).relispopulated);
-    let mut corrected =
-        (is_hidden || table.lacks_sql_types()).then(|| TableDescriptor { is_hidden, ..table.clone() })?;
-    if table.lacks_sql_types() {
+    let is_outdated = has_outdated_sql_types(table);
+    let mut corrected = (is_hidden || is_outdated).then(|| TableDescriptor { is_hidden, ..table.clone() })?;
+    if is_outdated {
         for column in corrected.columns.iter_mut().filter(|column| !column.is_dropped) {
             column.sql_type = Some(SqlType::for_column_type(column.column_type));
         }

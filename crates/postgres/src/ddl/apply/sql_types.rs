@@ -32,9 +32,36 @@ pub unsafe fn add_sql_types(relation: &OpenRelation, descriptor: &mut TableDescr
             is_primary_key: key_numbers.contains(&attribute.attnum),
             was_primary_key: false,
             has_byte_order: order == Some(true),
-            has_byte_equality: order.is_some(),
+            has_byte_equality: order.is_some() && !contains_nondeterministic_text(base_type),
             has_default_case_rules: is_builtin_c_utf8(collation),
         });
+    }
+}
+
+/// Returns whether an element, field or bound of `type_oid`, at any depth, is `citext` or has a nondeterministic
+/// collation. Returns false for an OID that the local catalog lacks.
+pub unsafe fn contains_nondeterministic_text(type_oid: Oid) -> bool {
+    pg_sys::check_stack_depth();
+    let is_nondeterministic = |component_type: Oid, collation: Oid| {
+        if component_type == Oid::INVALID {
+            return false;
+        }
+        let base_type = pg_sys::getBaseType(component_type);
+        collation != Oid::INVALID && get_collation_order(collation).is_none()
+            || to_string(pg_sys::format_type_be(base_type)).rsplit('.').next() == Some("citext")
+            || contains_nondeterministic_text(base_type)
+    };
+    match pg_sys::get_typtype(type_oid) as u8 {
+        pg_sys::TYPTYPE_COMPOSITE => OpenRelation::try_open(pg_sys::get_typ_typrelid(type_oid), pg_sys::NoLock)
+            .is_some_and(|relation| {
+                let mut fields = get_attributes((*relation.0).rd_att).iter().filter(|field| !field.attisdropped);
+                fields.any(|field| is_nondeterministic(field.atttypid, field.attcollation))
+            }),
+        pg_sys::TYPTYPE_RANGE => {
+            is_nondeterministic(pg_sys::get_range_subtype(type_oid), pg_sys::get_range_collation(type_oid))
+        }
+        pg_sys::TYPTYPE_MULTIRANGE => is_nondeterministic(pg_sys::get_multirange_range(type_oid), Oid::INVALID),
+        _ => is_nondeterministic(pg_sys::get_element_type(type_oid), Oid::INVALID),
     }
 }
 
