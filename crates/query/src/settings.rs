@@ -78,7 +78,8 @@ impl DatabaseSettings {
         let search_path =
             Arc::new(SearchPath::parse_setting(&values["search_path"]).resolve_names(rows, database).await?);
         if search_path.shadows_builtins {
-            unsupported_setting = Some("a search_path with functions or operators before pg_catalog".to_owned());
+            unsupported_setting =
+                Some("a search_path with functions, operators or built-in type names before pg_catalog".to_owned());
         }
         let time_zone =
             values.remove("timezone").filter(|name| !matches!(&*name.to_ascii_lowercase(), "utc" | "etc/utc"));
@@ -103,7 +104,12 @@ async fn fetch_stored_values(rows: &dyn RowSource, database: &str) -> Result<Has
         }
     }
     let pairs = entries.iter().filter_map(|entry| entry.split_once('='));
-    Ok(pairs.map(|(name, value)| (name.to_ascii_lowercase(), value.to_owned())).collect())
+    let pairs = pairs.map(|(name, value)| (name.to_ascii_lowercase(), value.to_owned()));
+    // A `DateStyle` with only a field order keeps the output format of `postgres_settings`.
+    let mut values: HashMap<_, _> = pairs.collect();
+    let has_format = |value: &str| ["iso", "sql", "postgres", "german"].iter().any(|format| value.contains(format));
+    values.retain(|name, value| name != "datestyle" || has_format(&value.to_ascii_lowercase()));
+    Ok(values)
 }
 
 /// The settings by database, at one schema position. Every change of PostgreSQL's catalog advances that position.

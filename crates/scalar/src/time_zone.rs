@@ -111,6 +111,8 @@ impl SessionZone {
     /// Unlike in [`Zone`], a name is never an abbreviation, and a number is the hours east of UTC.
     pub fn parse_setting(text: &str) -> Result<Self> {
         let zone = match text.parse::<f64>() {
+            // The abbreviation of a zero offset is `+00`, whereas the library's is `UTC`.
+            Ok(0.0) => Zone::from_rules(TimeZone::posix("<+00>0").expect("the rule is valid")),
             Ok(hours) => Zone::from_offset((hours * 3600.0) as i64)?,
             Err(_) => Zone::from_rules(TimeZone::get(text).map_err(|_| refuse_zone(text))?),
         };

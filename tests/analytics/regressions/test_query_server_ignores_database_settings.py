@@ -97,7 +97,7 @@ def test_setting_is_applied(cluster: Cluster, setting: str, expected: Row) -> No
 
 
 @pytest.mark.parametrize(
-    "zone", ["'America/New_York'", "'Australia/Lord_Howe'", "'Pacific/Apia'", "'Europe/Paris'", "-3.5"]
+    "zone", ["'America/New_York'", "'Australia/Lord_Howe'", "'Pacific/Apia'", "'Europe/Paris'", "-3.5", "0"]
 )
 def test_expressions_in_time_zone(cluster: Cluster, zone: str) -> None:
     cluster.query(f"ALTER DATABASE postgres SET timezone = {zone}")
@@ -167,3 +167,14 @@ def test_precedence_of_sources(start_cluster) -> None:
     ):
         cluster.query(statement)
         assert compare_result(cluster, sql) == [(expected_hour,)]
+
+
+def test_field_order_keeps_the_date_format_of_postgres_settings(start_cluster) -> None:
+    cluster: Cluster = start_cluster({"compute.postgres_settings": ["DateStyle = 'German'"]}, computes=1)
+    sql = "SELECT date '2024-01-02'::text"
+    cluster.query("ALTER DATABASE postgres SET datestyle = dmy")
+    assert cluster.query(sql) == [("02.01.2024",)]
+    with pytest.raises(adbc_driver_manager.Error, match="datestyle"):
+        cluster.query(sql, "query-server")
+    cluster.query("ALTER DATABASE postgres SET datestyle = iso")
+    assert compare_result(cluster, sql) == [("2024-01-02",)]

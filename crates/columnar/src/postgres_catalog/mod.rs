@@ -55,6 +55,10 @@ impl CatalogRow {
         Ok(self.get_bytes::<1>(offset)?[0])
     }
 
+    pub fn get_u16(&self, offset: usize) -> Result<u16> {
+        Ok(u16::from_ne_bytes(*self.get_bytes(offset)?))
+    }
+
     pub fn get_u32(&self, offset: usize) -> Result<u32> {
         Ok(u32::from_ne_bytes(*self.get_bytes(offset)?))
     }

@@ -25,10 +25,12 @@ use std::time::SystemTime;
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::scalar::ScalarValue;
+use pg_query::protobuf::FuncCall;
 use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Function, Type, bail, find_zoned_function};
 
 use self::collation::Collations;
+pub use self::expression::resolve_type_name;
 use self::limits::Budget;
 use self::parameters::ParameterTypes;
 use self::relation::{CommonTable, SharedPlans};
@@ -147,6 +149,23 @@ pub fn is_missing_parameter(error: &DataFusionError) -> bool {
 }
 
 impl Binder<'_> {
+    fn refuse_user_overload<'v>(&self, name: &str, arguments: impl IntoIterator<Item = &'v Value>) -> Result<()> {
+        let argument_types = arguments.into_iter().map(|argument| argument.sql_type);
+        if self.catalog.settings.search_path.overloads.may_override_builtin(name, argument_types) {
+            bail!(Unsupported, "\"{name}\" with arguments that a user-defined overload accepts");
+        }
+        Ok(())
+    }
+
+    /// Binds the arguments of a function, an aggregate or a window function.
+    fn bind_arguments(&mut self, call: &FuncCall) -> Result<Vec<Value>> {
+        let arguments = self.bind_expressions(&call.args)?;
+        if let [unqualified_name] = syntax::list_strings(&call.funcname)[..] {
+            self.refuse_user_overload(unqualified_name, &arguments)?;
+        }
+        Ok(arguments)
+    }
+
     fn is_in_utc(&self) -> bool {
         self.catalog.settings.time_zone.is_none()
     }

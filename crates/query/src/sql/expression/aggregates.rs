@@ -76,7 +76,7 @@ impl Binder<'_> {
 
     /// `count(*)` has the argument `true`.
     pub(super) fn bind_aggregate_arguments(&mut self, name: &str, call: &FuncCall) -> Result<Vec<Value>> {
-        let mut arguments: Vec<_> = self.bind_expressions(&call.args)?.into_iter().map(resolve_unknown).collect();
+        let mut arguments: Vec<_> = self.bind_arguments(call)?.into_iter().map(resolve_unknown).collect();
         arguments.extend((call.agg_star && name == "count").then(|| Value::from_condition(lit(true))));
         if arguments.len() != 1 + usize::from(name == "string_agg") {
             bail!(Unsupported, "the aggregate function {name}({})", self.describe_types(&arguments));

@@ -23,7 +23,7 @@ pub fn resolve_unknown(value: Value) -> Value {
     if value.sql_type == Type::Unknown { value.relabel_as(Type::Text) } else { value }
 }
 
-fn resolve_type_name(name: &str) -> Result<Type> {
+pub fn resolve_type_name(name: &str) -> Result<Type> {
     Ok(match name {
         "bool" => Type::Bool,
         "int2" => Type::Int2,
@@ -61,8 +61,13 @@ impl Binder<'_> {
     /// Ignores the array bounds of `type_name`.
     pub(super) fn cast_to_named_type(&mut self, value: Value, type_name: &TypeName) -> Result<Value> {
         let name = get_object_name(&type_name.names);
-        let stored_type =
-            self.type_names.iter().find(|entry| **entry.1 == name || entry.1.strip_prefix("public.") == Some(&name));
+        // The stored name of a user-defined type depends on the `search_path` of the session that created the column.
+        let user_oid = self.catalog.settings.search_path.find_type_oid(&name);
+        let stored_type = self.type_names.iter().find(|(sql_type, stored_name)| match **sql_type {
+            Type::Enum(oid) | Type::Opaque(oid @ FIRST_USER_OID..) => user_oid == Some(oid),
+            Type::Citext => user_oid.is_some() && user_oid == self.catalog.settings.search_path.find_type_oid("citext"),
+            _ => ***stored_name == name,
+        });
         let target = resolve_type_name(&name).or_else(|error| stored_type.map(|entry| *entry.0).ok_or(error))?;
         let modifiers: Vec<_> = type_name.typmods.iter().map(|node| get_integer(node).unwrap_or(i32::MIN)).collect();
         match (target, &modifiers[..]) {

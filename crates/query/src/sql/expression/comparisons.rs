@@ -138,6 +138,12 @@ impl Binder<'_> {
     }
 
     pub(in crate::sql) fn compare_values(&mut self, left: Value, operator: Operator, right: Value) -> Result<Expr> {
+        let name = match operator {
+            Operator::NotEq => "<>".to_owned(),
+            Operator::IsDistinctFrom | Operator::IsNotDistinctFrom => "=".to_owned(),
+            _ => operator.to_string(),
+        };
+        self.refuse_user_overload(&name, [&left, &right])?;
         let left = self.narrow_constant(&left, &right).unwrap_or(left);
         let right = self.narrow_constant(&right, &left).unwrap_or(right);
         let needs_order = matches!(operator, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq);

@@ -64,7 +64,7 @@ impl Binder<'_> {
         } else if call.agg_star || call.agg_distinct || call.agg_filter.is_some() || !call.agg_order.is_empty() {
             bail!(Unsupported, "the aggregate function {name}");
         }
-        let mut arguments = self.bind_expressions(&call.args)?;
+        let mut arguments = self.bind_arguments(call)?;
         let is_textual = |argument: &Value| argument.sql_type.has_implicit_cast(Type::Text);
         match (&*name, &arguments[..]) {
             ("now" | "transaction_timestamp" | "statement_timestamp", []) => self.get_current_time(Type::TimestampTz),

@@ -18,7 +18,7 @@ use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Type, bail, list_overloads};
 
 pub use self::aggregates::find_extreme_function;
-pub use self::casts::resolve_unknown;
+pub use self::casts::{resolve_type_name, resolve_unknown};
 pub use self::windows::WindowSpecification;
 use super::syntax::{get_child, get_object_name, list_row_fields, list_strings, refuse_node};
 use super::udf::build_call;

@@ -26,6 +26,9 @@ impl Binder<'_> {
             return self.follow_json_path(json.clone(), steps, name == "#>>");
         }
         let right = self.bind_expression(get_child(&operation.rexpr))?;
+        if left.is_none() {
+            self.refuse_user_overload(&name, [&right])?;
+        }
         match (left, &*name, right.sql_type) {
             (Some(left), ..) if operation.kind() == AExprKind::AexprNullif => self.apply_null_if(left, right),
             (Some(left), ..) => self.apply_operator(&name, left, right),
@@ -41,6 +44,7 @@ impl Binder<'_> {
         if let Some(operator) = parse_comparison_operator(name) {
             return self.compare_values(left, operator, right).map(Value::from_condition);
         }
+        self.refuse_user_overload(name, [&left, &right])?;
         let operand_type = find_operand_type(left.sql_type, right.sql_type);
         match (name, operand_type) {
             ("+" | "-" | "*" | "/" | "%", Some(operand_type)) if operand_type.get_category() == Category::Number => {

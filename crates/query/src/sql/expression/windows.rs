@@ -192,7 +192,7 @@ impl Binder<'_> {
             let value = self.bind_aggregate_arguments(name, call)?.remove(0);
             self.build_aggregate(name, value, Some(&window))
         } else if call.agg_filter.is_none() {
-            let arguments = self.bind_expressions(&call.args)?;
+            let arguments = self.bind_arguments(call)?;
             self.build_window_function(name, &arguments, window)
         } else {
             bail!(Unsupported, "FILTER in the window function {name}")

@@ -117,6 +117,13 @@ impl Binder<'_> {
             let value_type = match resolve_column_type(stored.column_type, sql_type) {
                 // Only the labels of the statement's own database are known.
                 Type::Enum(oid) if descriptor.database != self.catalog.database => Type::Opaque(oid),
+                // PostgreSQL finds the operators of `citext` by the search path, and otherwise uses those of `text`.
+                Type::Citext
+                    if descriptor.database == self.catalog.database
+                        && self.catalog.settings.search_path.find_type_oid("citext") != Some(sql_type.oid) =>
+                {
+                    Type::Opaque(sql_type.oid)
+                }
                 other => other,
             };
             let value = Value::new(create_column(&stored.name), value_type);
@@ -144,7 +151,7 @@ impl Binder<'_> {
         } else if function.ordinality || function.is_rowsfrom || !function.coldeflist.is_empty() {
             bail!(Unsupported, "WITH ORDINALITY, ROWS FROM or a column definition list");
         }
-        let arguments = self.with_new_scope(|binder| binder.bind_expressions(&call.args))?;
+        let arguments = self.with_new_scope(|binder| binder.bind_arguments(call))?;
         let (plan, value) = self.build_series(arguments)?;
         let columns =
             vec![NamedValue { name: function.alias.as_ref().map_or(&name, |alias| &alias.aliasname).clone(), value }];
