@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+import psycopg
+
 from harness import Cluster, CommandError, reserve_ports, wait_until
 from harness.network import create_network
 
@@ -197,17 +199,35 @@ def test_no_layer_is_recovered_or_copied_after_the_log_may_have_lost_commits(sta
     for name in cluster.get_node_names("pageserver"):
         assert "they are of timeline 0, and the log is of timeline" in cluster.read_log(name)
     assert sum_metric(cluster, "recovered_shards_total") == 0
+    assert read_quantities(cluster, range(ROW_COUNT)) == dict.fromkeys(range(ROW_COUNT), 0)
 
 
-def test_no_layer_is_copied_from_a_replica_of_an_earlier_timeline(start_cluster):
+def test_no_layer_is_copied_from_a_replica_of_an_earlier_timeline(start_cluster, tmp_path):
+    """The replica has applied lost commits. One below the requested LSN would refuse the copy on any timeline."""
     cluster = start_cluster(SETTINGS, computes=1, page_servers=2)
     with create_network(cluster) as network:
         create_items(cluster)
         wait_for_checkpoints(cluster)
+        cluster.kill_node("transcoder-0", "log-1", "log-2")
+        for name in ("log-1", "log-2"):
+            shutil.copytree(cluster.directory / name, tmp_path / name, ignore=shutil.ignore_patterns("*.spare"))
+        cluster.restart_node("log-1", "log-2")
+        lost_lsn = cluster.get_commit_lsn() + 500
+
+        def has_applied_lost_commits() -> bool:
+            with cluster.connect_postgres() as connection:
+                for item_id in range(100):
+                    connection.execute("UPDATE items SET quantity = quantity + 1 WHERE id = %s", [item_id])
+            return sum_metric(cluster, "applied_lsn", ["pageserver-1"]) >= lost_lsn
+
+        wait_until(has_applied_lost_commits, ignored_errors=(psycopg.OperationalError,))
         # Without the log, this server does not learn of the override. The command skips a paused node.
         network.set_blocked_links(("pageserver-1", name) for name in cluster.get_node_names("log"))
         cluster.pause_node("pageserver-1")
         cluster.kill_node("pageserver-0", *cluster.get_node_names("log", "compute", "query"))
+        for name in ("log-1", "log-2"):
+            shutil.rmtree(cluster.directory / name)
+            shutil.move(tmp_path / name, cluster.directory / name)
         cluster.restart_node("log-1", "log-2", is_waiting=False)
         wait_until(lambda: cluster.run_command("log accept-data-loss-risk"), ignored_errors=(CommandError,))
         cluster.resume_node("pageserver-1")
