@@ -4,6 +4,7 @@ import pytest
 
 from harness import Cluster
 from harness.parquet_control import attach_pyiceberg_with_control
+from harness.readers import attach_engine
 
 
 def test_constant_outside_column_type(shared_cluster: Cluster) -> None:
@@ -63,3 +64,7 @@ def test_file_of_one_signed_zero(shared_cluster: Cluster, zero: str) -> None:
         for predicate in ("= 0", "!= 0", "< 0", ">= 0", "<= -0.0"):
             expected = shared_cluster.query(f"SELECT * FROM {table} WHERE value {predicate}")
             assert compare_filter(f"value {predicate}") == expected, predicate
+    # On plain Parquet, `IN` can miss the zero. Through the catalog it must find the one of the stored sign.
+    with attach_engine(shared_cluster, "pyiceberg") as reader:
+        assert reader.read_rows(table, f"value IN ({zero}.0, 2.0)") == [(0,)]
+        assert reader.read_rows(table, f"value NOT IN ({zero}.0, 2.0)") == []
