@@ -13,7 +13,7 @@ A model that wrote none of these changes read their diffs, and probed a running 
 | Deleted cases | They tested the removed macros, settings and patches, except `IN` on a signed zero, which is restored for the stored sign |
 | PyIceberg's control | Its catalog side has the printed patch. Unpatched, 50 filters gave the control's rows or an error |
 
-Of 237 more queries in DuckDB, ClickHouse and Polars, eight had other values than the control. In three the catalog finds a NaN, as PostgreSQL does, and the control misses it. Five follow from
+Of 273 more queries in DuckDB, ClickHouse and Polars, eight had other values than the control. In three the catalog finds a NaN, as PostgreSQL does, and the control misses it. Five follow from
 `Decimal(76, 9)`: ClickHouse truncates a quotient and a quoted constant to 9 digits, against 18 or 20 on plain Parquet. The rule holds there only for a file of scale 9. It also does not
 hold for `{1.0}` and `{1.00}`, or such `jsonb`, which are served as different texts. Both are on the page of engine differences.
 
@@ -47,4 +47,6 @@ All were read. Only the first was also run against a broken build.
 | Growth of GETs under load | Split into look-ups and folds, with the same limit on each |
 | The histories, `test_faults.py` and `test_known_faults.py` | Unchanged |
 
-The regression tests that were added in that range have no earlier version at a0916a8, and were not compared.
+The regression tests all date from that range. Those that inject faults were compared with their first versions, but only where an assertion, a fault or a wait was removed, and
+long rewrites only in part. `test_stopped_node_restricts_drop.py` had lost its case of a restarted node, which is restored. The [removal of races](races-in-regression-tests.md)
+was read in full, and keeps each assertion.

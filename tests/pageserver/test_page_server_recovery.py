@@ -3,9 +3,8 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 import psycopg
+import pytest
 
 from harness import Cluster, CommandError, reserve_ports, wait_until
 from harness.network import create_network
