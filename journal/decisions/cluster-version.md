@@ -36,7 +36,8 @@ compared, and a batch had only 3.4 to 4.0 commits. The header's share falls with
   old disk has an outdated cluster version, and would otherwise refuse the leader that it must catch up from.
 - **Segments do not have the cluster version**, since one can span the record that raises it. Batches and checkpoints have it.
 - **The command checks the nodes, not the leader.** Compactors send no heartbeat, and a stopped node must count too. A node that is
-  rolled back between the check and the record is refused afterwards.
+  rolled back between the check and the record is refused afterwards, and loses nothing. A configuration that omitted a page server
+  or a compute node passed the check, so the command now adds the nodes of the layout and the sessions.
 - **Tests simulate the later release** with a variable that only development builds read, because CI cannot build a second commit.
   That tests the handshake, the marks on stored data and every refusal. It cannot test a changed layout: the first release with
   one must add the encoding of version 4, and test it against a stored cluster.

@@ -1,13 +1,16 @@
 """Nodes of adjacent releases run together, and can be rolled back until a record raises the cluster version."""
 
+import shutil
 import socket
 import time
+from pathlib import Path
 
 import pytest
 
 from faults.recorder import record_history
 from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, measure_longest_pause
 from harness import ENGINES, Cluster, CommandError, wait_until
+from harness.restore import list_log_followers
 from upgrade.releases import (
     CURRENT_RELEASE,
     NEXT_RELEASE,
@@ -66,6 +69,47 @@ def test_finalization_requires_every_node(cluster):
     run_release(cluster, NEXT_RELEASE, "local restart", "compactor-0", "query-0")
     assert "from 4 to 5" in run_release(cluster, NEXT_RELEASE, "upgrade finalize")
     assert "already has version 5" in run_release(cluster, NEXT_RELEASE, "upgrade finalize")
+
+
+@pytest.mark.parametrize("omitted_name", ["log-2", "pageserver-0", "compute-1", "transcoder-0", "metadata-0"])
+def test_finalization_notices_a_node_that_its_configuration_omits(cluster, monkeypatch, omitted_name: str):
+    cluster.stop()
+    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
+    cluster.start()
+    run_release(cluster, CURRENT_RELEASE, "local restart", omitted_name)
+    partial = Cluster(cluster.directory, Path(shutil.copy(cluster.config_path, cluster.directory / "partial.toml")))
+    if len(cluster.get_node_names(cluster.get_node_config(omitted_name)["role"])) > 1:
+        partial.remove_node(omitted_name)
+    else:
+        # A configuration needs one node of the role.
+        partial.replace_config(partial.config_path.read_text().replace(f'name = "{omitted_name}"', 'name = "other"'))
+    with pytest.raises(CommandError, match=f"{omitted_name} does not report its version"):
+        partial.run_command("upgrade finalize")
+
+
+def test_nodes_rolled_back_during_finalization_lose_nothing(cluster, monkeypatch):
+    cluster.stop()
+    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
+    cluster.start()
+    cluster.query("CREATE TABLE orders AS SELECT 0 AS id")
+    names = [*list_log_followers(cluster), "pageserver-0", "compute-1", "transcoder-0"]
+    run_release(cluster, CURRENT_RELEASE, "local restart", *names[1:])
+    run_release(cluster, CURRENT_RELEASE, "local restart", names[0])
+    # The command gets the reports of other processes, as if it had fetched them before the rollback.
+    settings = {"credentials.cluster_secret": cluster.get_config()["credentials"]["cluster_secret"]}
+    with Cluster.create(cluster.directory / "upgraded", settings) as upgraded:
+        stale = Cluster(cluster.directory, cluster.directory / "stale.toml")
+        text = cluster.config_path.read_text()
+        for name in names:
+            text = text.replace(*(source.get_node_config(name)["admin_address"] for source in (cluster, upgraded)))
+        stale.replace_config(text)
+        assert "from 4 to 5" in stale.run_command("upgrade finalize")
+    wait_until(lambda: cluster.get_leader() is None, "the exit of the log nodes that are too old")
+    cluster.restart_node(*names)
+    cluster.query("INSERT INTO orders VALUES (1)")
+    cluster.tier()
+    assert [cluster.query("SELECT count(*) FROM orders", engine, 1) for engine in ENGINES] == [[(2,)]] * len(ENGINES)
+    cluster.run_command("verify")
 
 
 def test_node_that_is_too_old_reports_both_versions(start_cluster, monkeypatch):

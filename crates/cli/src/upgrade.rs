@@ -1,12 +1,15 @@
 //! `waterline upgrade`: the cluster version, and the record that raises it.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use waterline_protocol::log::{GetControlState, GetLogStatus};
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, LogClient};
+use waterline_types::process_name::get_node_name;
 use waterline_types::versions::{ClusterVersion, VersionRange, get_supported_versions};
-use waterline_types::{NodeName, Record};
+use waterline_types::{ControlState, NodeName, Record};
 
 use crate::status::StatusClient;
 use crate::table::format_table;
@@ -24,9 +27,10 @@ pub async fn run_command(command: UpgradeCommand) -> Result<()> {
     let (UpgradeCommand::Status(target) | UpgradeCommand::Finalize(target)) = &command;
     let config = target.load_config()?;
     let log = LogClient::new(&config, &Transport::new(&config)?);
-    let old_version = log.call_leader(&GetControlState).await?.version;
+    let control = log.call_leader(&GetControlState).await?;
+    let old_version = control.version;
     let new_version = ClusterVersion(get_supported_versions().max);
-    let node_versions = fetch_node_versions(&config, &log).await?;
+    let node_versions = fetch_node_versions(&config, &log, &control).await?;
     match command {
         UpgradeCommand::Status(_) => {
             let rows = node_versions.iter().map(|(name, versions)| {
@@ -47,20 +51,29 @@ pub async fn run_command(command: UpgradeCommand) -> Result<()> {
     Ok(())
 }
 
-/// Lists the configured nodes and the members of the log, with `None` for one that does not answer.
-async fn fetch_node_versions(config: &ClusterConfig, log: &LogClient) -> Result<Vec<(NodeName, Option<VersionRange>)>> {
+/// Lists the configured nodes and those that the log refers to, with `None` for one that does not answer.
+async fn fetch_node_versions(
+    config: &ClusterConfig,
+    log: &LogClient,
+    control: &ControlState,
+) -> Result<Vec<(NodeName, Option<VersionRange>)>> {
     let reports = StatusClient::new(config)?.fetch_reports(&config.nodes).await;
     let versions = reports.into_iter().map(|report| report?.supported_versions);
-    let mut unconfigured_members = log.call_leader(&GetLogStatus).await?.members;
-    unconfigured_members.retain(|name| config.get_node(name).is_none());
+    let mut unconfigured_names = BTreeSet::from_iter(log.call_leader(&GetLogStatus).await?.members);
+    unconfigured_names.extend(control.layout.shards.iter().flat_map(|shard| shard.replicas.iter().cloned()));
+    unconfigured_names.extend(control.layout.singletons.values().map(|(process, _)| process.node.clone()));
+    unconfigured_names.extend(control.sessions.values().map(|session| get_node_name(&session.client_name).into()));
+    unconfigured_names.retain(|name| config.get_node(name).is_none());
     let configured_nodes = config.nodes.iter().map(|node| node.name.clone()).zip(versions);
-    Ok(configured_nodes.chain(unconfigured_members.into_iter().map(|name| (name, None))).collect())
+    Ok(configured_nodes.chain(unconfigured_names.into_iter().map(|name| (name, None))).collect())
 }
 
 fn check_node_versions(node_versions: &[(NodeName, Option<VersionRange>)], version: ClusterVersion) -> Result<()> {
     let causes = node_versions.iter().filter_map(|(name, versions)| match versions {
         Some(versions) => (!versions.contains(version.0)).then(|| format!("{name} supports {versions}")),
-        None => Some(format!("{name} does not report its version (start it, or remove it from the cluster)")),
+        None => Some(format!(
+            "{name} does not report its version (start it, add it to this configuration, or remove it from the cluster)"
+        )),
     });
     let causes: Vec<_> = causes.collect();
     ensure!(causes.is_empty(), "{}", causes.join("; "));
