@@ -45,7 +45,7 @@ hold extends only to a version that its run has read, because a put can take eff
 ## Assumptions
 
 The registry keeps one location for each name, as the leader keeps one incarnation. Keeping all would make a restore in place
-impossible once two machines have been replaced. So a node must not return with the directory that it has moved away from. A log
+impossible once two machines have been replaced. A node that returns to a former location was [handled later](restore_trusts_wrong_location.md). A log
 node whose configuration names another bucket finds no registry there, and is treated like one of a new cluster.
 
 ## Tests

@@ -18,7 +18,7 @@ pub struct Entry {
     pub payload: Bytes,
 }
 
-/// Identifies one run of a log node's process. Drawn at random, and never 0.
+/// Identifies one run of a log node's process. A hash of its location and random bits, and never 0.
 pub type Incarnation = u64;
 
 /// The voting log nodes, each with its last confirmed incarnation.

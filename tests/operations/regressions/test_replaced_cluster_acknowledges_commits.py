@@ -11,8 +11,17 @@ import pytest
 
 from harness import Cluster, CommandError, reserve_ports, wait_until
 from harness.network import create_network
-from harness.restore import create_replacement, destroy_nodes, list_log_followers, replace_cluster
+from harness.restore import (
+    create_replacement,
+    destroy_nodes,
+    list_log_followers,
+    list_registry_objects,
+    replace_cluster,
+    wait_for_confirmed_locations,
+    wait_for_problem,
+)
 from upgrade.archive import extract_archive
+from upgrade.history import PIN_NAME
 
 REFUSAL_PATTERN = "(?s)the old log may still commit.*restore --from"
 COUNT_QUERY = "SELECT count(*) FROM orders"
@@ -30,14 +39,6 @@ def old(start_cluster) -> Cluster:
 def new(old: Cluster, tmp_path: Path) -> Iterator[Cluster]:
     with create_replacement(old, tmp_path) as cluster:
         yield cluster
-
-
-def list_registry_objects(cluster: Cluster) -> set[Path]:
-    return set(cluster.list_objects("manifest/members/*/*"))
-
-
-def wait_for_problem(cluster: Cluster, text: str) -> None:
-    wait_until(lambda: any(text in problem for problem in cluster.get_status()["problems"]), f"the problem {text!r}")
 
 
 def check_commit_is_refused(cluster: Cluster) -> None:
@@ -185,13 +186,17 @@ def test_former_locations_of_moved_nodes_prove_nothing(old: Cluster, new: Cluste
         destroy_nodes(old, name)
         old.replace_config(old.config_path.read_text().replace(f'directory = "{name}"', f'directory = "moved-{name}"'))
         old.restart_node(name)
+    wait_for_confirmed_locations(new)
     old.kill_node("log-0", "log-1")
     with pytest.raises(CommandError, match="moved-log-1 is not empty"):
         new.run_command("restore")
 
 
+@pytest.mark.parametrize(("options", "expected_count"), [([], 4900), ([f"--pin={PIN_NAME}"], 4950)])
 @pytest.mark.parametrize("format_version", [1, 2, 3])
-def test_bucket_without_a_registry_is_restored_by_a_copy(format_version: int) -> None:
+def test_bucket_without_a_registry_is_restored_by_a_copy(
+    format_version: int, options: list[str], expected_count: int
+) -> None:
     with extract_archive(format_version) as directory, reserve_ports() as base_port:
         cluster = Cluster(directory)
         cluster.run_local("create", f"--base-port={base_port}")
@@ -203,9 +208,10 @@ def test_bucket_without_a_registry_is_restored_by_a_copy(format_version: int) ->
             cluster.stop()
             source_path = shutil.copy(cluster.config_path, directory / "source.toml")
             cluster.run_local("create", '--set=object_store.prefix="restored"')
-            cluster.run_command("restore", "--from", source_path)
+            cluster.run_command("restore", "--from", source_path, *options)
             cluster.start()
             assert cluster.query("SELECT id FROM orders WHERE id = 4999") == [(4999,)]
+            assert cluster.query(COUNT_QUERY) == [(expected_count,)]
             cluster.run_command("verify")
         finally:
             cluster.stop()
@@ -215,7 +221,7 @@ def test_upgraded_cluster_can_be_restored_in_place(tmp_path: Path) -> None:
     with extract_archive(3) as directory, Cluster.create(directory) as old, create_replacement(old, tmp_path) as new:
         old.tier()
         expected_rows = old.query(COUNT_QUERY)
-        wait_until(lambda: len(list(directory.glob("log-*/location"))) == 3, "the registration of each log node")
+        wait_for_confirmed_locations(new)
         destroy_nodes(old, "log-0", "log-1")
         new.run_command("restore")
         new.start()

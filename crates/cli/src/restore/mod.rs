@@ -69,6 +69,7 @@ pub async fn restore_cluster(arguments: &RestoreArguments) -> Result<()> {
     }
     let store = open_object_store(&config.object_store)?;
     let manifest = prepare_bucket(arguments, &config, &store, &log_nodes).await?;
+    check_restored_members(&config, &store, &manifest).await?;
     for node in log_nodes {
         waterline_log::seed_directory(&config, node, &manifest.control)?;
         if rustix::process::geteuid().is_root() {
@@ -102,6 +103,18 @@ async fn check_cluster_is_new(config: &ClusterConfig, log_nodes: &[&NodeConfig])
             node.name
         );
     }
+    Ok(())
+}
+
+/// Runs whose configurations name different log nodes would prepare two logs with one cluster id.
+async fn check_restored_members(config: &ClusterConfig, store: &dyn ObjectStore, manifest: &Manifest) -> Result<()> {
+    let Some(cluster) = &manifest.cluster else { return Ok(()) };
+    let members: MemberNames = config.iter_nodes(Role::Log).map(|node| node.name.clone()).collect();
+    ensure!(
+        load_registry(store, cluster.id).await?.is_none_or(|registry| registry.plan.memberships == [members]),
+        "another run has restored this bucket for other log nodes. Use its configuration, or run this command again \
+         without --from to replace that restore"
+    );
     Ok(())
 }
 

@@ -67,7 +67,10 @@ pub(super) async fn retire_log(
 
     let (mut held_locations, mut hold_results, mut has_remote_node) = (BTreeMap::new(), BTreeMap::new(), false);
     for (name, location) in registry.locations.iter().filter_map(|(name, location)| Some((name, location.as_ref()?))) {
-        let result = hold_location(location);
+        let result = match registry.unconfirmed_names.contains(name) {
+            true => Err(anyhow!("the log has not confirmed its last location, so it may still run at a former one")),
+            false => hold_location(location),
+        };
         held_locations.extend(result.is_ok().then(|| (name.clone(), location.clone())));
         hold_results.insert(name.clone(), result);
         has_remote_node |= location.machine != read_machine_identity();

@@ -38,6 +38,7 @@ pub(super) struct Peer {
     /// The incarnation last heard from, or 0.
     pub incarnation: Incarnation,
     pub reports_confirmed: bool,
+    pub is_registered: bool,
     pub is_disk_full: bool,
     pub free_bytes: u64,
     pub ticks_since_message: u64,
@@ -66,6 +67,7 @@ impl Consensus {
                 voter_id: get_voter_id(name),
                 incarnation: 0,
                 reports_confirmed: false,
+                is_registered: false,
                 is_disk_full: false,
                 free_bytes: u64::MAX,
                 ticks_since_message: u64::MAX,
@@ -160,7 +162,7 @@ impl Consensus {
             return;
         }
         let mut membership = self.membership.clone();
-        let known_peers = self.peers.iter().filter(|peer| peer.incarnation != 0);
+        let known_peers = self.peers.iter().filter(|peer| peer.incarnation != 0 && self.can_confirm_peer(peer));
         for (name, incarnation) in
             known_peers.map(|peer| (&peer.name, peer.incarnation)).chain([(&self.name, self.incarnation)])
         {
@@ -183,6 +185,9 @@ impl Consensus {
         let mut membership = self.membership.clone();
         membership.insert(name.clone(), Some(self.peers[peer_index].incarnation));
         self.copy_log_to_non_member(peer_index)?;
+        if !self.peers[peer_index].is_registered {
+            return Err(error!(Unavailable, "log node {name} has not registered in the object store yet"));
+        }
         self.propose_membership(&membership)
     }
 

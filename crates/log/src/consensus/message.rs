@@ -15,6 +15,8 @@ pub struct Envelope {
     pub to_incarnation: Incarnation,
     /// Whether the sender was confirmed when it made the message.
     pub is_confirmed: bool,
+    /// Whether the sender's registration in the member registry was complete.
+    pub is_registered: bool,
     /// Whether the sender's file system has no space for another segment.
     pub is_disk_full: bool,
     /// The size of the entries that it can take at once.

@@ -39,7 +39,7 @@ use self::entry_log::EntryLog;
 pub use self::entry_log::EntrySource;
 use self::membership::{Peer, get_voter_id};
 pub use self::message::{EntryId, Envelope, PeerMessage};
-pub use self::registration::Registration;
+pub use self::registration::{RESTORED_INDEX, Registration, build_incarnation};
 pub use self::status::MemberStatus;
 use crate::entry::{Checkpoint, Entry, Incarnation, Membership, Payload};
 
@@ -130,6 +130,7 @@ pub struct Consensus {
     is_confirmed: bool,
     has_accepted_data_loss_risk: bool,
     registration: Registration,
+    has_peer_had_leader: bool,
     is_campaign_permitted: bool,
     is_disk_full: bool,
     free_bytes: u64,
@@ -198,7 +199,8 @@ impl Consensus {
             incarnation: options.incarnation,
             is_confirmed: false,
             has_accepted_data_loss_risk: false,
-            registration: Registration::UnknownLocation,
+            registration: Registration::Pending,
+            has_peer_had_leader: false,
             is_campaign_permitted: true,
             is_disk_full: false,
             free_bytes: u64::MAX,

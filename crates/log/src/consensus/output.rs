@@ -102,6 +102,7 @@ impl Consensus {
             from_incarnation: self.incarnation,
             to_incarnation: peer.incarnation,
             is_confirmed: self.is_confirmed,
+            is_registered: self.registration == super::Registration::Complete,
             is_disk_full: self.is_disk_full,
             free_bytes: self.free_bytes,
             commit_index: self.raft.raft_log.committed,

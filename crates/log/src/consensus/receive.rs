@@ -22,7 +22,9 @@ impl Consensus {
             self.clear_leader(peer_index);
             self.replace_incarnation(peer_index, envelope.from_incarnation);
         }
+        self.observe_peer_log(&envelope);
         let peer = &mut self.peers[peer_index];
+        peer.is_registered = envelope.is_registered;
         (peer.ticks_since_message, peer.reports_confirmed) = (0, envelope.is_confirmed);
         (peer.is_disk_full, peer.free_bytes) = (envelope.is_disk_full, envelope.free_bytes);
         if self.raft.leader_id == peer.voter_id {

@@ -60,7 +60,7 @@ pub fn start_log_node(
     let options = NodeOptions {
         consensus: ConsensusOptions {
             name: host.name.clone(),
-            incarnation: host.draw_process_id().incarnation,
+            incarnation: registration::draw_incarnation(&host),
             initial_members: settings.initial_members.clone(),
             cache_bytes: settings.cache_bytes,
         },

@@ -3,7 +3,7 @@
 //! **Invariant.** A log whose registry has a successor sequences no further commit. [`MemberRegistry::advance_restore`]
 //! is the only function that sets the successor, and it uses no clock. It relies on three rules of the log:
 //!
-//! 1. A process receives no consensus message before the registry has its location.
+//! 1. A leader confirms a process only if it has registered, or has the location of its node's last confirmed process.
 //! 2. A leader proposes a membership only after the registry has it.
 //! 3. A process that no majority has confirmed neither votes nor campaigns before it has registered.
 //!
@@ -11,6 +11,9 @@
 //! there. If a majority of each membership was held at one instant, no majority of confirmed processes remains. Only a
 //! unanimous election or an override could then elect a leader. Both need a new process of a held member, whose
 //! registration either precedes the successor and cancels its hold, or follows it and is refused.
+//!
+//! By rule 1, a node that has registered a new location may still count at its former one until the log has confirmed
+//! the new process. No hold retires it meanwhile.
 
 mod store;
 #[cfg(test)]
@@ -35,6 +38,16 @@ pub struct NodeLocation {
     pub listen_address: SocketAddr,
     /// A canonical path.
     pub data_directory: OsString,
+}
+
+/// What a log node's process knows of its standing in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemberState {
+    /// Neither its disk nor any peer shows that the log has ever had a leader.
+    BeforeFirstElection,
+    Unconfirmed,
+    /// The committed membership has the process's incarnation.
+    Confirmed,
 }
 
 /// The memberships in which a leader may commit: the committed one, and the one that it is about to propose.
@@ -63,6 +76,8 @@ pub struct MemberRegistry {
     pub version: u64,
     /// `None` for a node of a restored log that has never run. A node without an entry may run anywhere.
     pub locations: BTreeMap<NodeName, Option<NodeLocation>>,
+    /// The nodes that the log is not known to have confirmed at their entry in `locations`.
+    pub unconfirmed_names: MemberNames,
     /// Has no membership until the first leader has recorded one.
     pub plan: MembershipPlan,
     holds: BTreeMap<NodeName, Hold>,
@@ -77,12 +92,25 @@ impl MemberRegistry {
         Self { locations, plan: MembershipPlan { memberships: vec![members], ..Default::default() }, ..Self::default() }
     }
 
-    /// Records that a process of `name` has started at `location`, unless the log has been replaced.
-    pub fn register_node(&mut self, name: &NodeName, location: &NodeLocation) {
-        if self.successor_id.is_none() {
-            self.locations.insert(name.clone(), Some(location.clone()));
-            self.holds.remove(name);
+    /// Records that a process of `name` runs at `location`, unless the log has been replaced.
+    ///
+    /// Repeated runs of one restore can prepare several directories for `name`. Only the first that registers takes part
+    /// in the first election, so they cannot become two logs with one cluster id.
+    pub fn register_node(&mut self, name: &NodeName, location: &NodeLocation, state: MemberState) {
+        let entry = self.locations.get(name);
+        let has_other_directory = entry
+            .and_then(Option::as_ref)
+            .is_some_and(|other| other.machine != location.machine || other.data_directory != location.data_directory);
+        if self.successor_id.is_some() || (has_other_directory && state == MemberState::BeforeFirstElection) {
+            return;
         }
+        if state == MemberState::Confirmed {
+            self.unconfirmed_names.remove(name);
+        } else if entry.is_none_or(|entry| entry.as_ref().is_some_and(|other| other != location)) {
+            self.unconfirmed_names.insert(name.clone());
+        }
+        self.locations.insert(name.clone(), Some(location.clone()));
+        self.holds.remove(name);
     }
 
     /// Replaces an earlier plan with `plan`. That of a deposed leader replaces none of a later term.
@@ -95,9 +123,10 @@ impl MemberRegistry {
         }
     }
 
-    /// Returns whether the nodes that have never run, and those for which `is_retired` is true, are a majority of every
-    /// membership.
-    pub fn has_retired_majority(&self, is_retired: impl Fn(&NodeName) -> bool) -> bool {
+    /// Returns whether the nodes that have never run, and those with a confirmed location for which `is_held` is true,
+    /// are a majority of every membership.
+    pub fn has_retired_majority(&self, is_held: impl Fn(&NodeName) -> bool) -> bool {
+        let is_retired = |name: &NodeName| !self.unconfirmed_names.contains(name) && is_held(name);
         let has_majority = |members: &MemberNames| {
             let retired_names =
                 members.iter().filter(|name| self.locations.get(*name) == Some(&None) || is_retired(name));

@@ -15,7 +15,9 @@ fn build_plan(term: u64, memberships: &[&str]) -> MembershipPlan {
 
 fn build_registry(memberships: &[&str]) -> MemberRegistry {
     let mut registry = MemberRegistry::default();
-    parse_names("abcde").iter().for_each(|name| registry.register_node(name, &build_location(name)));
+    parse_names("abcde")
+        .iter()
+        .for_each(|name| registry.register_node(name, &build_location(name), MemberState::Confirmed));
     registry.record_plan(&build_plan(1, memberships));
     registry
 }
@@ -57,11 +59,11 @@ fn holds_count_together_only_if_they_overlap() {
 fn registration_cancels_a_hold_or_is_refused() {
     let mut registry = build_registry(&["abc"]);
     run_steps(&mut registry, &[(1, "a"), (2, "b"), (1, "a")]);
-    registry.register_node(&"a".into(), &build_location("another machine"));
+    registry.register_node(&"a".into(), &build_location("another machine"), MemberState::Confirmed);
     assert!(!run_steps(&mut registry, &[(2, "b"), (1, "a"), (1, "a"), (2, "b")]));
     assert!(run_steps(&mut registry, &[(2, "bc"); 2]));
     let replaced_registry = registry.clone();
-    registry.register_node(&"b".into(), &build_location("b"));
+    registry.register_node(&"b".into(), &build_location("b"), MemberState::Confirmed);
     registry.record_plan(&build_plan(2, &["abc", "abcd"]));
     assert_eq!(registry, replaced_registry);
 }
@@ -78,6 +80,32 @@ fn deposed_leader_does_not_replace_a_later_plan() {
 fn restored_log_needs_no_hold_until_it_has_run() {
     let mut registry = MemberRegistry::for_restore(parse_names("abc"));
     assert!(run_steps(&mut registry.clone(), &[(1, "")]));
-    parse_names("ab").iter().for_each(|name| registry.register_node(name, &build_location(name)));
+    parse_names("ab")
+        .iter()
+        .for_each(|name| registry.register_node(name, &build_location(name), MemberState::Confirmed));
     assert!(!run_steps(&mut registry, &[(1, "")]));
+}
+
+#[test]
+fn new_location_counts_once_the_log_has_confirmed_it() {
+    let mut registry = build_registry(&["abc"]);
+    registry.register_node(&"a".into(), &build_location("former machine"), MemberState::Confirmed);
+    registry.register_node(&"a".into(), &build_location("a"), MemberState::Unconfirmed);
+    registry.register_node(&"b".into(), &build_location("b"), MemberState::Unconfirmed);
+    assert!(!run_steps(&mut registry, &[(1, "ab"); 2]));
+    registry.register_node(&"a".into(), &build_location("a"), MemberState::Confirmed);
+    assert!(run_steps(&mut registry, &[(2, "ab"); 2]));
+}
+
+#[test]
+fn node_cannot_move_before_the_first_election() {
+    let (mut registry, name) = (MemberRegistry::for_restore(parse_names("abc")), "a".into());
+    for (machine, state, expected_machine) in [
+        ("first", MemberState::BeforeFirstElection, "first"),
+        ("second", MemberState::BeforeFirstElection, "first"),
+        ("second", MemberState::Unconfirmed, "second"),
+    ] {
+        registry.register_node(&name, &build_location(machine), state);
+        assert_eq!(registry.locations[&name], Some(build_location(expected_machine)));
+    }
 }
