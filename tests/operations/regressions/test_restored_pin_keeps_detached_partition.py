@@ -8,7 +8,7 @@ import pytest
 
 from harness import Cluster, reserve_ports
 from harness.engines import attach_catalog, create_duckdb
-from upgrade.archive import extract_archive
+from upgrade.archive import extract_archive, extract_stopped_cluster
 
 
 @pytest.fixture(scope="module")
@@ -46,6 +46,23 @@ def test_later_position_control(restored_position: tuple[Cluster, int]) -> None:
         assert cluster.query("TABLE orders", engine) == [(101,)]
 
 
+def check_positions_after_restore(cluster: Cluster, first_lsn: int) -> None:
+    cluster.start()
+    assert cluster.query("TABLE orders") == [(101,)]
+    cluster.tier()
+    for lsn in range(first_lsn, cluster.get_current_lsn() + 1):
+        assert cluster.query("TABLE orders", "query-server", at_lsn=lsn) == [(101,)], lsn
+
+
+def test_upgrade_after_restore_in_place_by_format_3() -> None:
+    with extract_stopped_cluster(3, "-restored-detach") as cluster:
+        cluster.restart_node("object-store")
+        [watermark] = map(int, re.findall(r"at watermark (\d+)", cluster.run_command("verify", "--bucket-only")))
+        check_positions_after_restore(cluster, watermark)
+        pin_name, _ = cluster.run_command("pin list").split()
+        cluster.run_command("verify", f"--pin={pin_name}")
+
+
 def test_upgrade_by_restore_into_another_prefix() -> None:
     with extract_archive(2, "-pinned-detach") as directory, reserve_ports() as base_port:
         cluster = Cluster(directory)
@@ -58,10 +75,6 @@ def test_upgrade_by_restore_into_another_prefix() -> None:
             cluster.run_local("create", '--set=object_store.prefix="restored"')
             output = cluster.run_command("restore", "--from", source_path)
             [next_lsn] = map(int, re.findall(r"continues at LSN (\d+)", output))
-            cluster.start()
-            assert cluster.query("TABLE orders") == [(101,)]
-            cluster.tier()
-            for lsn in range(next_lsn - 1, cluster.get_current_lsn() + 1):
-                assert cluster.query("TABLE orders", "query-server", at_lsn=lsn) == [(101,)], lsn
+            check_positions_after_restore(cluster, next_lsn - 1)
         finally:
             cluster.stop()
