@@ -45,5 +45,5 @@ compared, and a batch had only 3.4 to 4.0 commits. The header's share falls with
 A release whose lowest version is above 4 would refuse to lead a cluster of version 4. Before raising that bound, add an upgrade
 for stopped clusters, or formats 1 to 4 would no longer open.
 
-`tests/upgrade/test_rolling_upgrade.py` restarts 15 nodes three times under the fault test's clients. In one run of a development build on
+`tests/upgrade/test_rolling_upgrade.py` restarts 15 nodes twice, for a rollback and an upgrade, under the fault test's clients. In one run of a development build on
 a busy machine, the longest pause in commits was 0.76 s.

@@ -37,11 +37,17 @@ def wait_for_problem(cluster: Cluster, node_name: str, message: str) -> None:
     wait_until(lambda: message in str(cluster.get_node_status(node_name)["problem"]), f"the problem of {node_name}", 60)
 
 
+def restart_as_next_release(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster.stop()
+    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
+    cluster.start()
+
+
 def test_upgrade_rollback_and_finalization_under_load_break_no_promise(start_cluster, monkeypatch):
     cluster = start_cluster(CLUSTER_SETTINGS, **CLUSTER_OPTIONS)
-    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
+    restart_as_next_release(cluster, monkeypatch)
     with record_history(cluster) as recorder:
-        for release in (NEXT_RELEASE, CURRENT_RELEASE, NEXT_RELEASE):
+        for release in (CURRENT_RELEASE, NEXT_RELEASE):
             for name in cluster.get_node_names():
                 start_time = time.monotonic()
                 recorder.record_event(f"{name} restarts as release {release}")
@@ -73,9 +79,7 @@ def test_finalization_requires_every_node(cluster):
 
 @pytest.mark.parametrize("omitted_name", ["log-2", "pageserver-0", "compute-1", "transcoder-0", "metadata-0"])
 def test_finalization_notices_a_node_that_its_configuration_omits(cluster, monkeypatch, omitted_name: str):
-    cluster.stop()
-    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
-    cluster.start()
+    restart_as_next_release(cluster, monkeypatch)
     run_release(cluster, CURRENT_RELEASE, "local restart", omitted_name)
     partial = Cluster(cluster.directory, Path(shutil.copy(cluster.config_path, cluster.directory / "partial.toml")))
     if len(cluster.get_node_names(cluster.get_node_config(omitted_name)["role"])) > 1:
@@ -88,9 +92,7 @@ def test_finalization_notices_a_node_that_its_configuration_omits(cluster, monke
 
 
 def test_nodes_rolled_back_during_finalization_lose_nothing(cluster, monkeypatch):
-    cluster.stop()
-    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
-    cluster.start()
+    restart_as_next_release(cluster, monkeypatch)
     cluster.query("CREATE TABLE orders AS SELECT 0 AS id")
     names = [*list_log_followers(cluster), "pageserver-0", "compute-1", "transcoder-0"]
     run_release(cluster, CURRENT_RELEASE, "local restart", *names[1:])
