@@ -14,3 +14,6 @@ A model that wrote none of 72c8e6e, f34bd89, f8b7dbe, 71c02b4 and ce4cdf5 compar
 | `test_upgrade_refuses_log_after_old_override` | The same assertions, no longer skipped. The start's timeout grew from 20 s to 60 s; the bug was a permanent refusal |
 | `test_upgraded_cluster_serves_foreign_prefix` | The same assertions, no longer skipped. The other cluster of format 2 is now stopped instead of idle |
 | `test_override_misses_late_fold`, `test_override_accepts_diverged_log`, the Rust tests | Only moved functions and new parameters |
+
+The review also ran the simulator's tests. `taking_sequence_values_from_a_deposed_log_leader_is_caught` failed: none of its 200 seeds caught
+the planted fault, with or without the registry's fixes. It probably needs a directed partition, like `expose_deposed_owner`.
