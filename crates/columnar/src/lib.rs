@@ -31,7 +31,9 @@ pub use format::schema::{
     get_arrow_schema, get_arrow_type,
 };
 pub use interval_tree::OverlappingFiles;
-pub use read::{FileReader, GET_COUNTER, LocatedRows, OrderedScanOptions, Row, Scan, ScanOptions, SortedRows, View};
+pub use read::{
+    FileReader, GET_COUNTER, GreatestKeys, LocatedRows, OrderedScanOptions, Row, Scan, ScanOptions, SortedRows, View,
+};
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
 pub use store::ColumnStore;
 pub use table_files::TableFiles;

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use waterline_columnar::{ColumnStore, GET_COUNTER, View};
 use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 
+use crate::key_prefetch::KeyPrefetcher;
+
 /// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
 const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// An existence check holds only a page of keys and one of LSNs, and usually finds them cached.
 const MAX_CONCURRENT_CHECK_COUNT: usize = 2048;
-const MAX_CONCURRENT_PREFETCH_COUNT: usize = 32;
 /// Bounds the time for which an unreadable file delays a new manifest, and with it eviction.
 const MAX_PREFETCH_ATTEMPT_COUNT: usize = 4;
 
@@ -35,6 +35,7 @@ pub struct ColdReader {
     row_permits: Semaphore,
     /// Separate, so that inserts do not queue behind reads that wait for the object store.
     check_permits: Semaphore,
+    key_prefetcher: KeyPrefetcher,
 }
 
 impl ColdReader {
@@ -42,7 +43,7 @@ impl ColdReader {
     pub async fn new(column_store: ColumnStore, max_row_read_count: usize) -> Result<Self> {
         let newest_view = RwLock::new(Arc::new(column_store.view_at(column_store.get_watermark()).await?));
         let [row_permits, check_permits] = [max_row_read_count, MAX_CONCURRENT_CHECK_COUNT].map(Semaphore::new);
-        Ok(Self { column_store, newest_view, row_permits, check_permits })
+        Ok(Self { column_store, newest_view, row_permits, check_permits, key_prefetcher: KeyPrefetcher::default() })
     }
 
     pub fn get_newest_view(&self) -> Arc<View> {
@@ -57,14 +58,13 @@ impl ColdReader {
 
     /// Loads a manifest whose number and watermark are at least those given, which have been published.
     ///
-    /// Insert checks stay on the previous manifest until the filters at `horizon` are cached, and those at the watermark:
-    /// eviction can raise the horizon that far while the object store is down.
+    /// Insert checks stay on the previous manifest until the filters at `horizon` are cached.
     pub async fn advance_manifest(&self, number: u64, watermark: Lsn, horizon: Lsn) -> Result<()> {
         self.column_store.advance_to_number(number).await?;
         self.column_store.advance_to(watermark).await?;
         let view = Arc::new(self.column_store.view_at(self.column_store.get_watermark()).await?);
         for _ in 0..MAX_PREFETCH_ATTEMPT_COUNT {
-            if prefetch_greatest_keys(&view, horizon).await && prefetch_greatest_keys(&view, view.get_lsn()).await {
+            if self.key_prefetcher.prefetch_greatest_keys(&view, horizon).await {
                 break;
             }
         }
@@ -95,7 +95,7 @@ impl ColdReader {
     }
 
     pub async fn prefetch_greatest_keys(&self, horizon: Lsn) {
-        prefetch_greatest_keys(&self.get_newest_view(), horizon).await;
+        self.key_prefetcher.prefetch_greatest_keys(&self.get_newest_view(), horizon).await;
     }
 
     async fn read_column_files(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {
@@ -107,19 +107,4 @@ impl ColdReader {
         let lsns = view.get_versions(read.table, &read.keys).await?;
         Ok(lsns.into_iter().map(|lsn| Some(RowVersion { lsn: lsn?, row: Bytes::new() })).collect())
     }
-}
-
-/// Loads the filters for the greatest keys at `horizon` of every table, and returns whether it succeeded. Clients draw
-/// ids from cached ranges, so new keys arrive just below those, and their checks then need no object storage.
-async fn prefetch_greatest_keys(view: &View, horizon: Lsn) -> bool {
-    if horizon == Lsn::ZERO {
-        return true;
-    }
-    let view = view.with_max_commit_lsn(horizon);
-    let tables: Vec<TableId> = view.get_manifest().tables.keys().copied().collect();
-    let results = stream::iter(tables).map(|table| view.prefetch_greatest_keys(table));
-    let prefetch = results.buffer_unordered(MAX_CONCURRENT_PREFETCH_COUNT).fold(true, async |is_complete, result| {
-        result.inspect_err(|error| tracing::debug!(%error, "cannot prefetch key filters")).is_ok() && is_complete
-    });
-    tokio::time::timeout(COLD_READ_TIMEOUT, prefetch).await.unwrap_or(false)
 }

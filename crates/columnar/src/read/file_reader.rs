@@ -211,7 +211,7 @@ impl FileReader {
         self.0.open_scan_permits.clone().try_acquire_owned().ok()
     }
 
-    pub(super) fn get_index_cache_capacity(&self) -> u64 {
+    pub fn get_index_cache_capacity(&self) -> u64 {
         self.0.index_cache.capacity()
     }
 

@@ -19,6 +19,7 @@ mod view;
 
 pub use block::Row;
 pub use file_reader::{FileReader, GET_COUNTER};
+pub use insert_checks::GreatestKeys;
 pub use key_deletes::LocatedRows;
 pub use ordered_scan::OrderedScanOptions;
 pub use packed_rows::SortedRows;
