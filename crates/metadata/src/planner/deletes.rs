@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use waterline_columnar::manifest::rpc::{CompactionKind, DELETE_FILE_TARGET_ROWS, MAX_DELETES_IN_MEMORY};
 use waterline_columnar::{DeleteFile, TableFiles};
+use waterline_types::Lsn;
 
 use super::{MAX_INPUT_COUNT, Plan, TIER_FAN_IN, get_size_tier};
 
@@ -30,19 +31,28 @@ pub(super) fn plan_key_delete_conversions(plan: &mut Plan, files: &TableFiles) {
     }
 }
 
-pub(super) fn plan_delete_merges(plan: &mut Plan, files: &TableFiles) {
-    plan_small_merges(plan, files);
+/// A purge at `purge_lsn` rewrites all targets of each delete file that begins at or below it. Such a file is not merged
+/// with a later one, whose targets the purge may have rewritten already.
+pub(super) fn plan_delete_merges(plan: &mut Plan, files: &TableFiles, purge_lsn: Option<Lsn>) {
+    let Some(purge_lsn) = purge_lsn else { return plan_selected_merges(plan, files, |_| true) };
+    plan_selected_merges(plan, files, |file| file.info.min_lsn <= purge_lsn);
+    plan_selected_merges(plan, files, |file| file.info.min_lsn > purge_lsn);
+}
+
+fn plan_selected_merges(plan: &mut Plan, files: &TableFiles, is_selected: impl Fn(&DeleteFile) -> bool) {
+    plan_small_merges(plan, files, &is_selected);
     for &target in files.get_data_files().keys() {
-        if !plan.reserved.contains(&target) && files.iter_delete_files_for(target).nth(MAX_FILES_PER_TARGET).is_some() {
-            plan_target_merge(plan, files.iter_delete_files_for(target).map(|file| &**file).collect());
+        let iter_files = || files.iter_delete_files_for(target).map(|file| &**file).filter(|file| is_selected(file));
+        if !plan.reserved.contains(&target) && iter_files().nth(MAX_FILES_PER_TARGET).is_some() {
+            plan_target_merge(plan, iter_files().collect());
         }
     }
 }
 
-fn plan_small_merges(plan: &mut Plan, files: &TableFiles) {
+fn plan_small_merges(plan: &mut Plan, files: &TableFiles, is_selected: impl Fn(&DeleteFile) -> bool) {
     let mut tiers: BTreeMap<u32, Vec<&DeleteFile>> = BTreeMap::new();
     for file in files.get_delete_files().values() {
-        if !plan.is_available(&file.info) {
+        if !plan.is_available(&file.info) || !is_selected(file) {
             continue;
         }
         let live_targets = file.targets.iter().filter(|(id, _)| files.get_data_files().contains_key(id));

@@ -97,10 +97,11 @@ impl Policy {
             }
             deletes::plan_key_delete_conversions(&mut plan, files);
             data::plan_data_merges(&mut plan, files, self.target_file_bytes, now_unix_ms);
-            deletes::plan_delete_merges(&mut plan, files);
+            let request_lsn = request_lsns.get(id).copied();
+            deletes::plan_delete_merges(&mut plan, files, request_lsn);
             // System tables are small, and their planner statistics are replaced only after a delay of their own.
             let delay = if *id < TableId::FIRST_USER { purge_delay.min(self.min_purge_delay) } else { purge_delay };
-            purge::plan_purges(&mut plan, self, table, files, delay, request_lsns.get(id).copied(), now_unix_ms);
+            purge::plan_purges(&mut plan, self, table, files, delay, request_lsn, now_unix_ms);
         }
         plan.jobs
     }
