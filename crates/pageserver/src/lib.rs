@@ -14,6 +14,7 @@ mod recovery;
 mod replay;
 mod replica_copy;
 mod resident;
+mod resident_transfer;
 mod saved_manifest;
 mod server;
 pub mod store;

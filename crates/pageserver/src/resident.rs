@@ -11,10 +11,11 @@ use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use waterline_columnar::Projection;
 use waterline_types::{
-    ControlState, Direction, KeyRange, Lsn, Result, SHARD_COUNT, ShardId, ShardSet, TableDescriptor, TableId,
+    ControlState, Direction, ErrorKind, KeyRange, Lsn, Result, SHARD_COUNT, ShardId, ShardSet, TableDescriptor, TableId,
 };
 
 use crate::node::Node;
+use crate::resident_transfer::ResidentTransfer;
 use crate::server::Server;
 use crate::store::Entry;
 
@@ -27,6 +28,10 @@ const MIN_READ_COUNT: u64 = 32;
 const ROWS_PER_READ: u64 = 2000;
 /// The assumed size of row pages relative to column files, for a table that is not declared.
 const ROW_PAGE_EXPANSION: u64 = 4;
+/// A table with smaller column files is read from them faster than its replicas are found.
+const MIN_TRANSFER_BYTES: u64 = 4 << 20;
+/// A transfer is repeated if a shard moves or a layer is evicted during it.
+const MAX_TRANSFER_ATTEMPT_COUNT: usize = 4;
 
 /// The recent reads of each table.
 type ReadCounts = Vec<(TableId, u64)>;
@@ -215,12 +220,37 @@ impl Residency {
         {
             return Ok(false);
         }
-        let has_fit = load_table(&self.server, &files, table, shards, max_bytes).await?;
+        let transfer_result =
+            if data_bytes > MIN_TRANSFER_BYTES { self.transfer_table(table, shards, max_bytes).await } else { None };
+        let has_fit = match transfer_result {
+            Some(has_fit) => has_fit,
+            None => load_table(&self.server, &files, table, shards, max_bytes).await?,
+        };
         if !has_fit {
             self.min_shard_bytes.insert(table, (max_bytes / shard_count + 1, Instant::now()));
         }
         self.enforce_budget();
         Ok(has_fit)
+    }
+
+    /// Returns whether the copy fits in `max_bytes`, or `None` if the other replicas cannot supply it.
+    async fn transfer_table(&self, table: TableId, shards: ShardSet, max_bytes: u64) -> Option<bool> {
+        let transfer = ResidentTransfer { server: &self.server, table, max_bytes };
+        for _ in 0..MAX_TRANSFER_ATTEMPT_COUNT {
+            let peers = Vec::from_iter(self.node.peers.list_peers().into_values());
+            let shards = shards.intersect(&self.server.store.get_view().get_served_shards());
+            match transfer.complete_copy(&peers, shards).await {
+                Ok(()) => return Some(true),
+                Err(error) if error.kind == ErrorKind::LimitExceeded => return Some(false),
+                Err(error) => {
+                    tracing::info!(%table, %error, "cannot transfer a resident table from other replicas");
+                    if !matches!(error.kind, ErrorKind::WrongNode | ErrorKind::BelowHorizon) {
+                        break;
+                    }
+                }
+            }
+        }
+        None
     }
 }
 

@@ -24,6 +24,7 @@ mod memory_table;
 mod page;
 mod purge;
 mod record_applier;
+mod resident_extension;
 mod row_scan;
 mod split_writer;
 mod stacked_layer;
@@ -51,6 +52,7 @@ pub use self::maintenance::HistoryLimit;
 use self::memory_table::MemoryTable;
 pub use self::page::Entry;
 pub use self::record_applier::RecordApplier;
+pub use self::resident_extension::TransferredRows;
 pub use self::row_scan::RowScanResult;
 pub use self::split_writer::SplitWriter;
 use self::stacked_layer::{Source, StackedLayer};
@@ -186,15 +188,18 @@ impl Store {
         let mut layer = writer.finish_layer(Lsn::ZERO)?;
         // The column files at `lsn` were rewritten for every request at or below it.
         layer.descriptor.purge_request_lsn = lsn;
-        let layer = StackedLayer::from_file(layer, shards);
-        Ok(self.update_view(|view| {
-            let is_usable = view.get_min_base_lsn(&shards).is_ok_and(|base_lsn| base_lsn <= lsn);
+        Ok(self.link_resident_table(table, StackedLayer::from_file(layer, shards), lsn))
+    }
+
+    fn link_resident_table(&self, table: TableId, layer: StackedLayer, lsn: Lsn) -> bool {
+        self.update_view(|view| {
+            let is_usable = view.get_min_base_lsn(&layer.visibility.shards).is_ok_and(|base_lsn| base_lsn <= lsn);
             if is_usable {
                 view.resident_tables.insert(table, ResidentTable { layer, lsn });
                 view.deleted_ranges.clear_table(table);
             }
             is_usable
-        }))
+        })
     }
 
     pub fn remove_resident_table(&self, table: TableId) {

@@ -150,6 +150,10 @@ impl View {
         }
     }
 
+    pub fn get_resident_shards(&self, table: TableId) -> ShardSet {
+        self.resident_tables.get(&table).map_or(ShardSet::EMPTY, |copy| copy.layer.visibility.shards)
+    }
+
     /// Returns the LSN from which the layers hold every row of `table` in `shards`, if it is resident.
     pub fn get_resident_lsn(&self, table: TableId, shards: &ShardSet) -> Option<Lsn> {
         let resident = self.resident_tables.get(&table)?;

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use waterline_pageserver::store::{
     CopiedVersions, DiskAccess, Entry, HistoryLimit, KeyRead, Lineage, Lookup, ReplayPosition, ScanBounds, Store,
-    StoreOptions,
+    StoreOptions, TransferredRows,
 };
 use waterline_types::{
     Direction, KeyBuilder, KeyRange, Lsn, Replaced, RowVersion, ShardId, ShardSet, SortOrder, TableId, Write,
@@ -302,8 +302,23 @@ impl Fixture {
         assert!(self.store.add_resident_table(table, writer, self.watermark, ShardSet::ALL).unwrap());
     }
 
+    /// Supplies the shards that the copy of `table` lacks, each row from a random LSN between `min_lsn` and the watermark.
+    /// Returns whether the store accepts them.
+    pub fn extend_resident_table(&mut self, table: TableId, min_lsn: Lsn) -> bool {
+        let shards = ShardSet::ALL.subtract(&self.store.get_view().get_resident_shards(table));
+        let mut writer = self.store.create_layer_writer().unwrap();
+        for key in self.versions.keys().filter(|key| key.0 == table && shards.contains(ShardId::for_key(&key.1))) {
+            let read_lsn = Lsn(self.random.random_range(min_lsn.0..=self.watermark.0));
+            if let Some(RowVersion { lsn, row }) = self.get_expected_row(key, read_lsn) {
+                writer.push_entry(table, Entry { key: &key.1, lsn, row: Some(&row) }).unwrap();
+            }
+        }
+        let parts = vec![TransferredRows { writer, shards, min_lsn }];
+        self.store.extend_resident_table(table, parts, self.watermark, ShardSet::ALL).is_ok()
+    }
+
     /// Moves some shards away, misses a commit, and takes them back at the next watermark.
-    fn reassign_shards(&mut self) {
+    pub fn reassign_shards(&mut self) {
         let shards: ShardSet = ShardId::iter_all().filter(|_| self.random.random()).collect();
         self.store.remove_shards(&shards);
         self.lsn = self.lsn.next();

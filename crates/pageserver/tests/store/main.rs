@@ -480,3 +480,21 @@ fn no_second_source_is_linked_below_a_purged_deletion() {
     let shard = copy_first_row(&mut fixture, Lsn(2));
     assert_eq!([1, 2].map(|lsn| fixture.store.get_view().can_link_older_versions(shard, Lsn(lsn))), [false, true]);
 }
+
+#[test]
+fn resident_copy_is_exact_after_a_transfer_beside_writes() {
+    let mut outcome_counts = [0; 2];
+    for seed in 0..4 {
+        let mut fixture = Fixture::new(seed, 1 << 30);
+        for _ in 0..30 {
+            fixture.reassign_shards();
+            let min_lsn = fixture.watermark;
+            (0..80).for_each(|_| fixture.run_random_step());
+            let is_accepted = fixture.extend_resident_table(TABLE, min_lsn);
+            assert!(!is_accepted || fixture.store.get_view().get_resident_shards(TABLE) == ShardSet::ALL);
+            outcome_counts[usize::from(is_accepted)] += 1;
+            (0..300).for_each(|_| fixture.run_random_step());
+        }
+    }
+    assert!(outcome_counts.iter().all(|&count| count >= 10), "refused and accepted: {outcome_counts:?}");
+}
