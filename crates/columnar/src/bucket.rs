@@ -32,6 +32,8 @@ pub(crate) const SCAN_LIMITS: RequestLimits = RequestLimits {
     max_backoff: Duration::from_secs(1),
     retry_timeout: Duration::from_secs(30),
 };
+/// A fold or a compaction sends thousands of requests, and starts again if one fails.
+pub(crate) const JOB_LIMITS: RequestLimits = RequestLimits { read_timeout: DEFAULT_LIMITS.read_timeout, ..SCAN_LIMITS };
 /// The response to a large upload arrives only after the whole body is sent. One failed part discards the whole file,
 /// so a part is sent again after a timeout, and outlasts some seconds of S3's `SlowDown`.
 const UPLOAD_LIMITS: RequestLimits = RequestLimits {

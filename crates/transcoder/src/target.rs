@@ -24,12 +24,19 @@ pub struct TargetStore {
 impl TargetStore {
     pub fn new(store: Arc<dyn ObjectStore>, root_uri: String, cache_bytes: u64) -> Self {
         let manifests = Arc::new(ManifestReader::new(store.clone()));
-        let files = FileReader::for_whole_packs(store.clone(), cache_bytes);
+        let files = FileReader::for_jobs(store.clone(), cache_bytes);
         Self { store, manifests, files, root_uri }
     }
 
     pub fn open(config: &ObjectStoreConfig, cache_bytes: u64) -> Result<Self> {
-        Ok(Self::new(open_object_store(config)?, get_root_uri(config), cache_bytes))
+        let store = open_object_store(config)?;
+        let manifests = Arc::new(ManifestReader::new(store.clone()));
+        Ok(Self {
+            store,
+            manifests,
+            files: FileReader::open_for_jobs(config, cache_bytes)?,
+            root_uri: get_root_uri(config),
+        })
     }
 
     /// Returns a target whose new files stay in memory until [`pack_files`](Self::pack_files).

@@ -15,11 +15,12 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::{Result, ShardId, ShardSet, error};
 
 use super::disk_cache::{Content, DiskCache};
 use super::partition_prefetch::ReadSequences;
-use crate::bucket::{DEFAULT_LIMITS, SCAN_LIMITS};
+use crate::bucket::{DEFAULT_LIMITS, JOB_LIMITS, SCAN_LIMITS, open_with_limits};
 use crate::format::directory::{Directory, PageId, PageIndex, decode_section};
 use crate::manifest::Manifest;
 use crate::{Extent, FileId, FileInfo, FileKind, FileName, MAX_WHOLE_FILE_BYTES, convert_store_error};
@@ -127,10 +128,15 @@ impl FileReader {
         Self::with_disk_cache(store, cache_bytes, None)
     }
 
-    /// For a process that reads most files of each pack that it touches.
-    pub fn for_whole_packs(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+    /// For folds and compactions, which read most files of each pack that they touch.
+    pub fn for_jobs(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
         let shared = Arc::into_inner(Self::new(store, cache_bytes).0).expect("the reader is new");
-        Self(Arc::new(Shared { fetches_whole_packs: true, ..shared }))
+        Self(Arc::new(Shared { fetches_whole_packs: true, wait_timeout: JOB_LIMITS.get_wait_timeout(), ..shared }))
+    }
+
+    /// Like [`Self::for_jobs`], with a connection that retries a request for longer than a transaction's.
+    pub fn open_for_jobs(config: &ObjectStoreConfig, cache_bytes: u64) -> Result<Self> {
+        Ok(Self::for_jobs(open_with_limits(config, JOB_LIMITS)?, cache_bytes))
     }
 
     /// For analytical scans, whose consumers may occupy their threads for longer than a request's timeout.

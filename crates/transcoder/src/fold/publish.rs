@@ -46,7 +46,10 @@ impl Publisher {
         let sort_duration = start_time.elapsed();
         let mut renewal = self.renew_publication_lock(begin);
         let (row_files, deletes) = std::thread::scope(|scope| {
-            let rows = scope.spawn(|| plan.write_row_files(&self.target, &self.runtime));
+            // An outage is reported while the other pass still retries its reads.
+            let rows = scope.spawn(|| {
+                plan.write_row_files(&self.target, &self.runtime).inspect_err(|error| self.report_error(error))
+            });
             let deletes = self.prepare_deletes(&plan, input, begin);
             (rows.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), deletes)
         });
