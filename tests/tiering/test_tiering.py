@@ -19,6 +19,7 @@ import pytest
 
 from harness import Cluster
 from harness.engines import ENGINES
+from harness.history import list_files
 from harness.polling import wait_until
 from harness.workload import LoadOptions, PgbenchRun, check_invariants, load_history
 
@@ -43,11 +44,6 @@ def create_accounts(cluster: Cluster, row_count: int, payload_hash_count: int = 
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(insert_chunk, range(1, row_count + 1, LOAD_CHUNK_ROW_COUNT)))
     cluster.tier()
-
-
-def list_files(cluster: Cluster, *arguments: object) -> list[dict[str, Any]]:
-    files: list[dict[str, Any]] = json.loads(cluster.run_command("files", "--json", *arguments))["files"]
-    return files
 
 
 class Transfers(threading.Thread):

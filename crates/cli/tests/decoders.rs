@@ -55,6 +55,7 @@ proptest! {
         check_call::<log::LogRequest, FollowChanges>(&bytes);
         check_call::<log::LogRequest, TakeSequenceValues>(&bytes);
         check_call::<log::LogRequest, GetSequenceStates>(&bytes);
+        check_call::<page::PageRequest, page::LocateVersions>(&bytes);
         check_calls!(&bytes, page::PageRequest, [
             Read, GetChanges, Lock, ValidateReads, Release, ReleaseLockEarly, Evict, GetWaitEdges, GetBusyTables,
             GetWaitGraph, ReportWaits, TraceVersions, GetLayerSummary, CopyVersions, PollLockConflicts

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
 use waterline_columnar::{ColumnStore, GET_COUNTER, View};
+use waterline_protocol::page::{LocateVersions, VersionLocation};
 use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 
 use crate::key_prefetch::KeyPrefetcher;
+use crate::row_locations::RowLocationCache;
 
 /// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
 const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
@@ -36,6 +38,7 @@ pub struct ColdReader {
     /// Separate, so that inserts do not queue behind reads that wait for the object store.
     check_permits: Semaphore,
     key_prefetcher: KeyPrefetcher,
+    row_locations: Mutex<RowLocationCache>,
 }
 
 impl ColdReader {
@@ -43,7 +46,15 @@ impl ColdReader {
     pub async fn new(column_store: ColumnStore, max_row_read_count: usize) -> Result<Self> {
         let newest_view = RwLock::new(Arc::new(column_store.view_at(column_store.get_watermark()).await?));
         let [row_permits, check_permits] = [max_row_read_count, MAX_CONCURRENT_CHECK_COUNT].map(Semaphore::new);
-        Ok(Self { column_store, newest_view, row_permits, check_permits, key_prefetcher: KeyPrefetcher::default() })
+        let row_locations = Mutex::new(RowLocationCache::new(column_store.get_reader().get_index_cache_capacity() / 4));
+        Ok(Self {
+            column_store,
+            newest_view,
+            row_permits,
+            check_permits,
+            key_prefetcher: KeyPrefetcher::default(),
+            row_locations,
+        })
     }
 
     pub fn get_newest_view(&self) -> Arc<View> {
@@ -94,6 +105,15 @@ impl ColdReader {
         Ok(rows)
     }
 
+    pub fn locate_versions(&self, request: LocateVersions) -> Vec<Option<VersionLocation>> {
+        let row_locations = self.row_locations.lock();
+        let locate_version = |(key, lsn)| {
+            let location = row_locations.get_location(request.table, key, lsn)?;
+            Some(VersionLocation { file_id: location.file.0, position: location.position })
+        };
+        request.versions.into_iter().map(locate_version).collect()
+    }
+
     pub async fn prefetch_greatest_keys(&self, horizon: Lsn) {
         self.key_prefetcher.prefetch_greatest_keys(&self.get_newest_view(), horizon).await;
     }
@@ -102,7 +122,14 @@ impl ColdReader {
         let _permit = if read.returns_rows { &self.row_permits } else { &self.check_permits }.acquire().await;
         let view = self.column_store.view_at(read.lsn).await?.with_max_commit_lsn(read.horizon);
         if read.returns_rows {
-            return view.get_rows(read.table, &read.keys).await;
+            let rows = view.get_rows_with_locations(read.table, &read.keys).await?;
+            let mut row_locations = self.row_locations.lock();
+            let versions = read.keys.iter().zip(rows).map(|(key, row)| {
+                let (version, location) = row?;
+                row_locations.insert_location(read.table, key, version.lsn, location);
+                Some(version)
+            });
+            return Ok(versions.collect());
         }
         let lsns = view.get_versions(read.table, &read.keys).await?;
         Ok(lsns.into_iter().map(|lsn| Some(RowVersion { lsn: lsn?, row: Bytes::new() })).collect())

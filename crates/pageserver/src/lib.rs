@@ -15,6 +15,7 @@ mod replay;
 mod replica_copy;
 mod resident;
 mod resident_transfer;
+mod row_locations;
 mod saved_manifest;
 mod server;
 pub mod store;

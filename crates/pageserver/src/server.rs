@@ -225,6 +225,10 @@ impl Server {
             PageRequest::ReportWaits(request, responder) => {
                 responder.send(Ok(self.wait_reports.lock().replace_report(request)));
             }
+            PageRequest::LocateVersions(request, responder) => {
+                let server = Arc::clone(self);
+                self.background_runtime.spawn(async move { responder.send(Ok(server.cold.locate_versions(request))) });
+            }
             PageRequest::TraceVersions(request, responder) => {
                 responder.send(Ok(trace_versions(&self.store.get_view(), &request)));
             }
@@ -354,5 +358,6 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::GetLayerSummary(_, responder) => responder.send(Err(error)),
         PageRequest::CopyVersions(_, responder) => responder.send(Err(error)),
         PageRequest::GetBusyTables(_, responder) => responder.send(Err(error)),
+        PageRequest::LocateVersions(_, responder) => responder.send(Err(error)),
     }
 }

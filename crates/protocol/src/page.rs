@@ -33,6 +33,7 @@ define_service! {
         CopyVersions -> VersionPage,
         PurgeLayers -> (),
         PollLockConflicts -> Vec<LockConflict>,
+        LocateVersions -> Vec<Option<VersionLocation>>,
     }
 }
 
@@ -78,6 +79,20 @@ pub struct Changes {
     pub lacks_deletions: bool,
     /// The server has chosen the base, and the column files have no row of the range at or below it, in any shard.
     pub lacks_cold_rows: bool,
+}
+
+/// Returns where recent cold reads found `versions`, each a key and the LSN of its commit. Reads no file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocateVersions {
+    pub table: TableId,
+    pub versions: Vec<(Bytes, Lsn)>,
+}
+
+/// A row of a column file, which compaction may have replaced since.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VersionLocation {
+    pub file_id: u128,
+    pub position: u64,
 }
 
 /// Asks a replica what it can supply of `shards` at or below `lsn`, which it applies first.

@@ -11,6 +11,8 @@ use waterline_columnar::{
 use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::{Result, TableId};
 
+use crate::fold::LocationHints;
+
 #[derive(Clone)]
 pub struct TargetStore {
     /// Where new files go.
@@ -19,13 +21,15 @@ pub struct TargetStore {
     /// Its cache holds the key pages of recent files, so locating a recently written row needs no request.
     pub files: FileReader,
     root_uri: String,
+    /// Without them a fold searches the files for every replaced row.
+    pub(crate) location_hints: Option<Arc<LocationHints>>,
 }
 
 impl TargetStore {
     pub fn new(store: Arc<dyn ObjectStore>, root_uri: String, cache_bytes: u64) -> Self {
         let manifests = Arc::new(ManifestReader::new(store.clone()));
         let files = FileReader::for_jobs(store.clone(), cache_bytes);
-        Self { store, manifests, files, root_uri }
+        Self { store, manifests, files, root_uri, location_hints: None }
     }
 
     pub fn open(config: &ObjectStoreConfig, cache_bytes: u64) -> Result<Self> {
@@ -36,7 +40,12 @@ impl TargetStore {
             manifests,
             files: FileReader::open_for_jobs(config, cache_bytes)?,
             root_uri: get_root_uri(config),
+            location_hints: None,
         })
+    }
+
+    pub(crate) fn with_location_hints(self, hints: LocationHints) -> Self {
+        Self { location_hints: Some(Arc::new(hints)), ..self }
     }
 
     /// Returns a target whose new files stay in memory until [`pack_files`](Self::pack_files).

@@ -76,11 +76,24 @@ type Matches = Vec<(usize, Match)>;
 impl View {
     /// Returns the visible version of each key.
     pub async fn get_rows(&self, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<RowVersion>>> {
+        let rows = self.get_rows_with_locations(table, keys).await?;
+        Ok(rows.into_iter().map(|row| Some(row?.0)).collect())
+    }
+
+    /// Like [`Self::get_rows`]. A location may be in a history file.
+    pub async fn get_rows_with_locations(
+        &self,
+        table: TableId,
+        keys: &[Bytes],
+    ) -> Result<Vec<Option<(RowVersion, RowLocation)>>> {
         if let [key] = keys {
             self.prefetch_from_next_partitions(table, key);
         }
         let matches = self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), Purpose::Rows).await?;
-        Ok(matches.into_iter().map(|found| found.map(|Match { lsn, row, .. }| RowVersion { lsn, row })).collect())
+        Ok(matches
+            .into_iter()
+            .map(|found| found.map(|Match { lsn, row, location }| (RowVersion { lsn, row }, location)))
+            .collect())
     }
 
     fn prefetch_from_next_partitions(&self, table: TableId, key: &Bytes) {

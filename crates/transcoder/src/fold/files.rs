@@ -11,12 +11,13 @@ use tokio::runtime::Handle;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::MAX_UNPACKED_COUNT;
 use waterline_columnar::{
-    DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, LocatedRows, PositionDelete, View, WriterOptions,
+    DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, LocatedRows, PositionDelete, RowLocation, View,
+    WriterOptions,
 };
 use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId, error};
 
-use super::FoldPlan;
 use super::plan::{Entry, Partition, split_by_key};
+use super::{FoldPlan, LocationHints};
 use crate::TargetStore;
 
 /// These threads mostly wait for the object store. Together they hold no more than one full partition.
@@ -46,7 +47,9 @@ impl FoldPlan<'_> {
         partitions.retain(Partition::has_replacements);
         let write_partition = async |target: &TargetStore, table: &TableDescriptor, entries: &[Entry<'_>]| {
             let max_accepted_lsn = self.options.accept_missing_versions_through_lsn;
-            let deletes = locate_replaced_rows(&view, table.id, entries, max_accepted_lsn).await?;
+            let deletes =
+                locate_replaced_rows(&view, target.location_hints.as_deref(), table.id, entries, max_accepted_lsn)
+                    .await?;
             let position_file = target.write_deletes(table.id, &deletes.positions).await?;
             Ok(position_file.into_iter().chain(write_key_deletes(target, table.id, deletes).await?).collect())
         };
@@ -155,6 +158,25 @@ struct PartitionDeletes<'a> {
     damaged_files: BTreeSet<FileId>,
 }
 
+impl<'a> PartitionDeletes<'a> {
+    /// Appends a delete for each of `writes` that has a location, and returns those with neither that nor a key delete.
+    fn append_positions<'b>(
+        &mut self,
+        writes: Vec<&'b Entry<'a>>,
+        locations: Vec<Option<RowLocation>>,
+    ) -> Vec<&'b Entry<'a>> {
+        let mut unmatched_writes = Vec::new();
+        for (write, location) in writes.into_iter().zip(locations) {
+            match location {
+                Some(location) => self.positions.push(PositionDelete { location, lsn: write.lsn }),
+                None if self.lsns_by_key.contains_key(write.key) => {}
+                None => unmatched_writes.push(write),
+            }
+        }
+        unmatched_writes
+    }
+}
+
 async fn write_key_deletes(
     target: &TargetStore,
     table: TableId,
@@ -171,6 +193,7 @@ async fn write_key_deletes(
 /// Returns, sorted, a delete for each version in `view` that a key's first write in the fold replaces.
 async fn locate_replaced_rows<'a>(
     view: &View,
+    hints: Option<&LocationHints>,
     table: TableId,
     entries: &[Entry<'a>],
     max_accepted_lsn: Lsn,
@@ -182,6 +205,10 @@ async fn locate_replaced_rows<'a>(
         _ => None,
     };
     let mut deletes = PartitionDeletes { positions: Vec::with_capacity(writes.len()), ..Default::default() };
+    if let Some(hints) = hints {
+        let locations = hints.fetch_locations(view, table, &build_probes(&writes, get_replaced_lsn)).await;
+        writes = deletes.append_positions(writes, locations);
+    }
     writes = locate_writes(view, table, writes, get_replaced_lsn, &mut deletes).await?;
     writes.retain(|write| get_replaced_lsn(write).is_some());
     if let Some(write) = writes.iter().max_by_key(|write| write.lsn) {
@@ -212,20 +239,16 @@ async fn locate_writes<'b, 'a>(
     get_replaced_lsn: impl Fn(&Entry) -> Option<Lsn>,
     deletes: &mut PartitionDeletes<'a>,
 ) -> Result<Vec<&'b Entry<'a>>> {
-    let mut keys = Bytes::from(writes.iter().flat_map(|write| write.key).copied().collect::<Vec<u8>>());
-    let probes: Vec<_> = writes.iter().map(|write| (keys.split_to(write.key.len()), get_replaced_lsn(write))).collect();
-    let mut unmatched_writes = Vec::new();
+    let probes = build_probes(&writes, get_replaced_lsn);
     let LocatedRows { locations, damaged_candidates } = view.locate_readable_rows(table, &probes).await?;
     for (index, file) in damaged_candidates {
         deletes.lsns_by_key.insert(writes[index].key, writes[index].lsn);
         deletes.damaged_files.insert(file);
     }
-    for (write, location) in writes.into_iter().zip(locations) {
-        match location {
-            Some(location) => deletes.positions.push(PositionDelete { location, lsn: write.lsn }),
-            None if deletes.lsns_by_key.contains_key(write.key) => {}
-            None => unmatched_writes.push(write),
-        }
-    }
-    Ok(unmatched_writes)
+    Ok(deletes.append_positions(writes, locations))
+}
+
+fn build_probes(writes: &[&Entry], get_replaced_lsn: impl Fn(&Entry) -> Option<Lsn>) -> Vec<(Bytes, Option<Lsn>)> {
+    let mut keys = Bytes::from(writes.iter().flat_map(|write| write.key).copied().collect::<Vec<u8>>());
+    writes.iter().map(|write| (keys.split_to(write.key.len()), get_replaced_lsn(write))).collect()
 }

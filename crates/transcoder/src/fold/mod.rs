@@ -5,11 +5,13 @@
 
 mod accumulator;
 mod files;
+mod location_hints;
 mod node;
 mod plan;
 mod publish;
 mod staging;
 
 pub use accumulator::{Accumulator, FoldInput};
+pub(crate) use location_hints::LocationHints;
 pub use node::run;
 pub use plan::{FoldOptions, FoldPlan};

@@ -16,7 +16,7 @@ use waterline_types::record::{SingletonRole, Watermark};
 use waterline_types::{Lsn, Result, error};
 
 use super::publish::{Publisher, TaskGuard};
-use super::{Accumulator, FoldOptions};
+use super::{Accumulator, FoldOptions, LocationHints};
 use crate::TargetStore;
 
 const WORKER_THREAD_COUNT: usize = 4;
@@ -50,7 +50,8 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     let memory_share_bytes = (memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 8 * 5)) / MEMORY_SHARE_COUNT;
     let publisher = Arc::new(Publisher {
         context: context.clone(),
-        target: TargetStore::open(&context.config.object_store, memory_share_bytes)?,
+        target: TargetStore::open(&context.config.object_store, memory_share_bytes)?
+            .with_location_hints(LocationHints::new(&transport)),
         metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
         options: FoldOptions {
             accept_missing_versions_through_lsn: Lsn(context.config.settings.accept_missing_versions_through_lsn),
