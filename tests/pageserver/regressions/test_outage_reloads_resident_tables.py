@@ -67,6 +67,6 @@ def test_lost_and_returning_server_cause_no_table_read(start_cluster) -> None:
         cluster.delete_node_data(names[0])
         cluster.restart_node(names[0])
         wait_until(lambda: cluster.count_replicas() == replica_counts, "the original placement")
-    assert count_table_reads() == old_read_count > 0
     check_rows_on_page_servers(orders)
+    assert count_table_reads() == old_read_count > 0
     orders.check_refunds()

@@ -5,6 +5,8 @@ use std::ops::ControlFlow;
 
 use waterline_types::{ErrorKind, Lsn, Result, ShardSet, TableId, error};
 
+use super::layer_writer::LayerWriter;
+use super::page::Entry;
 use super::stacked_layer::StackedLayer;
 use super::view::{ResidentTable, View};
 use super::{HistoryLimit, ScanBounds, Store};
@@ -167,19 +169,27 @@ impl Store {
         if view.scan_stack(&changes, false, |_| Ok(ControlFlow::Break(())))?.is_continue() {
             return Ok(resident.layer.clone());
         }
-        let max_bytes = self.get_max_resident_bytes();
         let mut writer = self.create_layer_writer()?;
-        let _ = view.scan_stack(&bounds, true, |entry| {
-            if writer.get_byte_count() > max_bytes {
-                return Err(error!(LimitExceeded, "its copy exceeds {max_bytes} bytes"));
-            }
-            entry.row.map_or(Ok(()), |_| writer.push_entry(table, entry)).map(ControlFlow::Continue)
-        })?;
+        let _ = view.scan_stack(&bounds, true, |entry| self.push_resident_row(&mut writer, table, entry))?;
         let mut layer = writer.finish_layer(Lsn::ZERO)?;
         // The rows still have their dropped columns.
         layer.inherit_purge_state(view.iter_all_layers().filter(|input| input.list_tables().contains(&table)));
         layer.descriptor.purge_request_lsn = layer.descriptor.purge_request_lsn.min(view.active.purge_request_lsn);
         Ok(StackedLayer::from_file(layer, bounds.shards))
+    }
+
+    /// Skips a deletion. Fails with `LimitExceeded` once the copy exceeds the space for all resident tables.
+    pub(super) fn push_resident_row(
+        &self,
+        writer: &mut LayerWriter,
+        table: TableId,
+        entry: Entry<'_>,
+    ) -> Result<ControlFlow<()>> {
+        let max_bytes = self.get_max_resident_bytes();
+        if writer.get_byte_count() > max_bytes {
+            return Err(error!(LimitExceeded, "its copy exceeds {max_bytes} bytes"));
+        }
+        entry.row.map_or(Ok(()), |_| writer.push_entry(table, entry)).map(ControlFlow::Continue)
     }
 
     /// Drops every version at or below `lsn`, and every cached row and page. The column files must cover `lsn`.

@@ -3,7 +3,6 @@
 //! Invariant: rows that were read at different LSNs are linked only after a merge with layers that have every change
 //! above the lowest of them. The result is the state at one LSN.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use waterline_types::{Lsn, Result, ShardSet, TableId, error};
@@ -47,9 +46,8 @@ impl Store {
             return Err(error!(BelowHorizon, "the copy of {} shards was evicted", missing_shards.len()));
         }
         let mut writer = self.create_layer_writer()?;
-        let _ = scan_layers(&inputs, &ScanBounds::for_table(table, shards, lsn, lsn), |entry| {
-            entry.row.map_or(Ok(()), |_| writer.push_entry(table, entry)).map(ControlFlow::Continue)
-        })?;
+        let bounds = ScanBounds::for_table(table, shards, lsn, lsn);
+        let _ = scan_layers(&inputs, &bounds, |entry| self.push_resident_row(&mut writer, table, entry))?;
         let mut layer = writer.finish_layer(Lsn::ZERO)?;
         layer.inherit_purge_state(&inputs);
         if !self.link_resident_table(table, StackedLayer::from_file(layer, shards), lsn) {
