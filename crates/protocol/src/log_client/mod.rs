@@ -29,7 +29,7 @@ pub(crate) const MAX_CONNECTION_TIMEOUT: Duration = Duration::from_secs(12);
 /// The delay after every node has refused once.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Counts every log node that a client learns of in its lifetime.
-const MAX_NODE_COUNT: usize = 64;
+pub(crate) const MAX_NODE_COUNT: usize = 64;
 
 /// Replaces a connection that has stopped answering, since TCP backs off during a partition. The timeout doubles each
 /// time in a row, so that a very large message gets through on a slow link.
@@ -55,7 +55,7 @@ impl ConnectionTimeout {
 }
 
 pub(crate) struct LogNode {
-    name: NodeName,
+    pub name: NodeName,
     pub peer: Peer<LogRequest>,
     /// When the last status request started or ended. The timeout is absent while one is in progress.
     status_poll: Mutex<(Instant, Option<ConnectionTimeout>)>,
@@ -148,7 +148,7 @@ impl Directory {
         *node.status_poll.lock() = (Instant::now(), Some(timeout));
     }
 
-    fn observe_status(&self, status: &LogStatus) {
+    pub fn observe_status(&self, status: &LogStatus) {
         status.addresses.iter().for_each(|(name, address)| self.add_node(name, address));
         let mut leader_term = self.leader_term.lock();
         if let Some(index) = self.iter_nodes().position(|node| Some(&node.name) == status.leader.as_ref())

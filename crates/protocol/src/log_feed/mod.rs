@@ -1,4 +1,6 @@
-//! Reads the committed log in order, from a follower if one answers.
+//! Reads the committed log in order, from a follower if one answers, and not from one that is slower than another.
+
+mod follower_monitor;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,6 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use waterline_types::{Lsn, Result, error};
 
+use self::follower_monitor::FollowerMonitor;
 use crate::LogClient;
 use crate::batch::decode_batch;
 use crate::log::{FeedFilter, Fetch, FetchReply, LogRequest, MAX_FETCH_IDLE_TIME, RecordBatch};
@@ -34,6 +37,10 @@ pub struct LogFeed {
     replies: Option<ReplyStream<FetchReply>>,
     /// Until then the feed stays with the leader, because the followers failed it.
     follower_retry_time: Instant,
+    /// `None` until the first request.
+    monitor: Option<FollowerMonitor>,
+    /// The first follower that the feed left because it was slow. The feed returns to it, which keeps readers spread.
+    original_index: Option<usize>,
 }
 
 impl LogFeed {
@@ -48,6 +55,8 @@ impl LogFeed {
             node_index: None,
             replies: None,
             follower_retry_time: Instant::now(),
+            monitor: None,
+            original_index: None,
         }
     }
 
@@ -79,6 +88,25 @@ impl LogFeed {
         indexes
     }
 
+    /// Leaves a slow follower for one that is not, or returns to one that has recovered.
+    fn avoid_slow_follower(&mut self) {
+        let directory = &self.client.directory;
+        let monitor = self.monitor.get_or_insert_with(|| FollowerMonitor::spawn_task(directory.clone()));
+        let leader_index = directory.get_leader_index();
+        let Some(current_index) = self.node_index.filter(|&index| index != leader_index) else { return };
+        let is_usable = |&index: &usize| index != leader_index && !monitor.is_slow(index);
+        let mut next_index = self.original_index.take_if(|index| is_usable(index));
+        if next_index.is_none() && monitor.is_slow(current_index) {
+            let indexes: Vec<usize> = (0..directory.iter_nodes().count()).filter(is_usable).collect();
+            next_index = self.reader_index.checked_rem(indexes.len()).map(|position| indexes[position]);
+            self.original_index.get_or_insert(current_index);
+        }
+        if next_index.is_some_and(|index| index != current_index) {
+            metrics::counter!("waterline_log_reader_moves_total").increment(1);
+            (self.node_index, self.replies) = (next_index, None);
+        }
+    }
+
     pub fn get_position(&self) -> Lsn {
         self.request.after
     }
@@ -92,6 +120,7 @@ impl LogFeed {
     /// Returns the next batch, which is empty if the log is idle. Fails with `LogTruncated` if no node that answers
     /// has the records, and otherwise retries without limit. Cancel safe.
     pub async fn read_batch(&mut self) -> Result<RecordBatch> {
+        self.avoid_slow_follower();
         let directory = self.client.directory.clone();
         let mut timeout = FETCH_TIMEOUT;
         loop {
