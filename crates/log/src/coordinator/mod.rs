@@ -71,10 +71,20 @@ struct NodeRecord {
     hand_over_end_tick: u64,
 }
 
+/// What a new leader knows of a node before its first heartbeat.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FirstContact {
+    /// A repeated heartbeat arrived at this tick, so the process runs but is busy.
+    Repetition(u64),
+    RefusedConnection,
+}
+
 pub(crate) struct Coordinator {
     pub options: CoordinatorOptions,
     tick_count: u64,
     nodes: BTreeMap<NodeName, NodeRecord>,
+    /// Has no key of `nodes`.
+    first_contacts: BTreeMap<NodeName, FirstContact>,
     session_heartbeat_ticks: BTreeMap<SessionId, u64>,
     /// The servers that `ideal_replicas` was computed for.
     placed_servers: Vec<PageServerSite>,
@@ -91,6 +101,7 @@ impl Coordinator {
             options,
             tick_count: 0,
             nodes: BTreeMap::new(),
+            first_contacts: BTreeMap::new(),
             session_heartbeat_ticks: BTreeMap::new(),
             placed_servers: Vec::new(),
             ideal_replicas: Vec::new(),
@@ -109,7 +120,12 @@ impl Coordinator {
         let heartbeat = match (heartbeat.is_repetition, previous) {
             (false, _) => heartbeat,
             (true, Some(record)) => record.heartbeat.clone(),
-            (true, None) => return,
+            (true, None) => {
+                if !self.nodes.contains_key(&name) {
+                    self.first_contacts.insert(name, FirstContact::Repetition(self.tick_count));
+                }
+                return;
+            }
         };
         // A server that is still starting has no shards to be late for.
         let is_serving = !heartbeat.ready_shards.is_empty();
@@ -135,19 +151,34 @@ impl Coordinator {
             probation_end_tick,
             hand_over_end_tick,
         };
+        self.first_contacts.remove(&name);
         self.nodes.insert(name, record);
     }
 
     pub fn report_dead_node(&mut self, node: &NodeName) {
-        let is_suspected = self.get_ticks_since_heartbeat(node) >= SUSPICION_TICKS;
+        let is_suspected = self.has_missed_heartbeat(node);
         if let Some(record) = self.nodes.get_mut(node) {
             record.is_refusing_connections = is_suspected;
+        } else if is_suspected {
+            self.first_contacts.entry(node.clone()).or_insert(FirstContact::RefusedConnection);
         }
     }
 
     pub fn list_suspected_page_servers(&self) -> Vec<NodeName> {
         let names = self.iter_live_nodes(Role::Pageserver).map(|record| &record.heartbeat.process.node);
-        names.filter(|name| self.get_ticks_since_heartbeat(name) >= SUSPICION_TICKS).cloned().collect()
+        let unknown_names = self.options.page_servers.iter().map(|server| &server.name).filter(|name| {
+            !self.nodes.contains_key(*name) && !self.first_contacts.contains_key(*name) && self.is_alive(name)
+        });
+        names.chain(unknown_names).filter(|name| self.has_missed_heartbeat(name)).cloned().collect()
+    }
+
+    fn has_missed_heartbeat(&self, node: &NodeName) -> bool {
+        self.tick_count - self.nodes.get(node).map_or(0, |record| record.heartbeat_tick) >= SUSPICION_TICKS
+    }
+
+    /// Such a node loses its locks at once, but keeps its replicas until the timeout, because it may be about to start.
+    fn has_refused_first_contact(&self, node: &NodeName) -> bool {
+        self.first_contacts.get(node) == Some(&FirstContact::RefusedConnection)
     }
 
     /// Succeeds once `state` gives `node` no duty.
@@ -259,7 +290,12 @@ impl Coordinator {
     }
 
     fn get_ticks_since_heartbeat(&self, node: &NodeName) -> u64 {
-        self.tick_count.saturating_sub(self.nodes.get(node).map_or(DISCOVERY_TICKS, |record| record.heartbeat_tick))
+        let get_first_contact_tick = || match self.first_contacts.get(node) {
+            Some(&FirstContact::Repetition(tick)) => tick.max(DISCOVERY_TICKS),
+            _ => DISCOVERY_TICKS,
+        };
+        let heartbeat_tick = self.nodes.get(node).map_or_else(get_first_contact_tick, |record| record.heartbeat_tick);
+        self.tick_count.saturating_sub(heartbeat_tick)
     }
 
     /// A node that a new leader has not heard from yet is presumed alive.
@@ -269,7 +305,9 @@ impl Coordinator {
     }
 
     fn is_responsive(&self, node: &NodeName) -> bool {
-        self.is_alive(node) && self.get_ticks_since_heartbeat(node) <= OWNER_TIMEOUT_TICKS
+        self.is_alive(node)
+            && self.get_ticks_since_heartbeat(node) <= OWNER_TIMEOUT_TICKS
+            && !self.has_refused_first_contact(node)
     }
 
     /// Shows that the heartbeats that another process has missed were not lost to a fault of the leader's own network.
@@ -304,6 +342,8 @@ impl Coordinator {
 
     fn can_keep_duty(&self, process: &ProcessId) -> bool {
         let is_current = |record: &NodeRecord| record.heartbeat.process == *process && !self.is_handing_over(record);
-        self.is_alive(&process.node) && self.nodes.get(&process.node).is_none_or(is_current)
+        self.is_alive(&process.node)
+            && !self.has_refused_first_contact(&process.node)
+            && self.nodes.get(&process.node).is_none_or(is_current)
     }
 }

@@ -257,6 +257,33 @@ fn a_new_leader_changes_nothing() {
 }
 
 #[test]
+fn a_new_leader_probes_a_page_server_that_has_sent_no_heartbeat() {
+    let mut fixture = Fixture::new(2);
+    fixture.running.remove("pageserver-0");
+    fixture.coordinator = Coordinator::new(fixture.coordinator.options.clone());
+    fixture.advance_ms(200);
+    assert_eq!(fixture.coordinator.list_suspected_page_servers(), ["pageserver-0".into()]);
+    fixture.coordinator.report_dead_node(&"pageserver-0".into());
+    fixture.advance_ms(TICK_MS);
+    assert_eq!((fixture.count_owned_shards("pageserver-0"), fixture.count_replicas("pageserver-0")), (0, 256));
+}
+
+#[test]
+fn a_new_leader_counts_the_repeated_heartbeats_of_a_busy_page_server() {
+    let mut fixture = Fixture::new(2);
+    let (layout_lsn, process) = (fixture.state.layout.lsn, fixture.running.remove("pageserver-0").unwrap());
+    let heartbeat = fixture.coordinator.nodes["pageserver-0"].heartbeat.clone();
+    fixture.coordinator = Coordinator::new(fixture.coordinator.options.clone());
+    for _ in 0..15 {
+        fixture.coordinator.record_heartbeat(NodeHeartbeat { is_repetition: true, ..heartbeat.clone() });
+        fixture.advance_ms(100);
+    }
+    fixture.running.insert("pageserver-0".into(), process);
+    fixture.advance_ms(1000);
+    assert_eq!(fixture.state.layout.lsn, layout_lsn);
+}
+
+#[test]
 fn an_added_server_warms_up_before_any_replica_is_dropped() {
     let mut fixture = Fixture::new(2);
     fixture.coordinator.options.page_servers = build_sites(&[""; 3]);
