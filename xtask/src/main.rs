@@ -43,6 +43,8 @@ enum Command {
     BenchLogins(Forwarded),
     /// Queue many clients on one row beside a load; see `cargo xtask bench-hot-row --help`
     BenchHotRow(Forwarded),
+    /// Measure what clients see during one named fault; see `cargo xtask bench-failover --help`
+    BenchFailover(Forwarded),
     /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
     FaultTest(Forwarded),
     /// Check concurrent transactions for anomalies; see `cargo xtask isolation-test --help`
@@ -117,6 +119,9 @@ fn main() -> Result<()> {
         }
         Command::BenchHotRow(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.hot_row", &forwarded.arguments)
+        }
+        Command::BenchFailover(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.failover", &forwarded.arguments)
         }
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
         Command::IsolationTest(forwarded) => run_python_module(shell, Profile::Dev, "histories", &forwarded.arguments),
