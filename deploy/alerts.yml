@@ -34,6 +34,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "The log's p99 is above 20 ms. Check the log nodes' disks and network." }
+      - alert: WaterlineDegradedLink
+        expr: waterline_log_degraded_links > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "A node is slow or unreachable from others. `waterline status` names the links." }
       - alert: WaterlineMemoryBudget
         expr: >
           process_anonymous_memory_bytes > waterline_node_memory_budget_bytes

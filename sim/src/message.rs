@@ -110,6 +110,7 @@ impl Host {
             problem: None,
             blocking_sessions: Vec::new(),
             is_repetition: false,
+            is_saturated: false,
         };
         self.call_log(|_| Request::NodeHeartbeat(heartbeat.clone())).await.expect("a heartbeat is never rejected");
         self.sleep_ms(200).await;

@@ -52,6 +52,8 @@ pub enum Scenario {
     GrownLog,
     /// Restores in place are attempted during the random faults. If none succeeds, one follows the recovery.
     Restore,
+    /// Before the random faults, links are slow or cut while all heartbeats continue. Only the right roles may move.
+    DegradedLinks,
 }
 
 /// Equal for equal seeds.
@@ -80,7 +82,11 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
     let names: Vec<NodeName> = numbered_names.map(NodeName::from).chain(["store".into(), "operator".into()]).collect();
     let mut pool = LocalPool::new();
     let world = World::new(seed, &names, scenario, planted_fault, &pool);
-    let disk_budgets: &[u64] = if scenario == Scenario::HotRow { &[4 << 20] } else { &[128 << 10, 256 << 10, 4 << 20] };
+    let disk_budgets: &[u64] = if matches!(scenario, Scenario::HotRow | Scenario::DegradedLinks) {
+        &[4 << 20]
+    } else {
+        &[128 << 10, 256 << 10, 4 << 20]
+    };
     let mut settings = LogSettings {
         initial_members: names[..member_count].to_vec(),
         disk_budget: DiskBudget(*world.choose_item(disk_budgets)),
@@ -117,6 +123,7 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
         Scenario::Faults | Scenario::HotRow | Scenario::Restore => {}
         Scenario::LongOutage => cluster.cut_off_page_servers().await,
         Scenario::StalledRebalance => cluster.stall_rebalance().await,
+        Scenario::DegradedLinks => cluster.degrade_links().await,
         Scenario::GrownLog => cluster.roll_back_first_log_node().await,
     }
     cluster.start_machines("");

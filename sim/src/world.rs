@@ -31,6 +31,8 @@ pub struct Network {
     pub long_delay_probability: f64,
     /// `(from, to)`.
     pub cut_links: BTreeSet<(NodeName, NodeName)>,
+    /// By `(from, to)`.
+    pub added_delays_us: BTreeMap<(NodeName, NodeName), u64>,
 }
 
 #[derive(Default)]
@@ -146,12 +148,13 @@ impl World {
 
     /// Runs `deliver` after the network's delay, unless the message is lost.
     fn transmit_message(&self, from: &NodeName, to: &NodeName, deliver: impl FnOnce() + 'static) {
-        let network = self.network.borrow();
-        if network.cut_links.contains(&(from.clone(), to.clone())) || self.draw_chance(network.loss_probability) {
+        let (network, link) = (self.network.borrow(), (from.clone(), to.clone()));
+        if network.cut_links.contains(&link) || self.draw_chance(network.loss_probability) {
             return;
         }
         let max_delay_us = if self.draw_chance(network.long_delay_probability) { 4_000_000 } else { 1500 };
-        self.schedule_action(self.draw_number(100..max_delay_us), deliver);
+        let added_delay_us = network.added_delays_us.get(&link).unwrap_or(&0);
+        self.schedule_action(self.draw_number(100..max_delay_us) + added_delay_us, deliver);
     }
 
     /// Returns true after the network's delay, or false at once if the packet is lost.

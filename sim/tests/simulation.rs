@@ -41,6 +41,13 @@ fn locks_stay_exclusive_across_outages_and_moves_of_page_servers() {
 }
 
 #[test]
+fn roles_leave_a_degraded_node_and_no_other() {
+    for seed in 0..6 {
+        run_simulation(seed, Scenario::DegradedLinks, None).unwrap();
+    }
+}
+
+#[test]
 fn a_grown_log_survives_an_old_disk_of_its_first_node() {
     for seed in 0..3 {
         assert!(run_simulation(seed, Scenario::GrownLog, None).unwrap().event_counts.contains_key("commits"));

@@ -34,6 +34,7 @@ pub async fn monitor_load(node: Arc<Node>, server: Arc<Server>, replay_runtime: 
         let min_lock_lsn = log_lsns.pop_front().expect("a position was just added");
         server.min_lock_lsn.store(min_lock_lsn.0, Ordering::Relaxed);
         let saturation = meters.each_mut().map(UtilizationMeter::describe_saturation).into_iter().flatten().next();
+        node.is_saturated.store(saturation.is_some(), Ordering::Relaxed);
         let is_lagging = server.is_caught_up.load(Ordering::Relaxed) && server.get_applied_lsn() < min_lock_lsn;
         let lag = is_lagging.then(|| "replay is behind the log, so reads and locks wait".to_owned());
         let hot_row = server.update_locks(|locks| locks.find_hot_row());

@@ -1,6 +1,6 @@
 //! The page-server process: start from the manifest, follow the log, and report to its leader.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -94,6 +94,7 @@ pub struct Node {
     pub log_position: watch::Sender<ReadPosition>,
     /// The newest manifest that a replayed record has announced.
     pub manifest_number: AtomicU64,
+    pub is_saturated: AtomicBool,
     pub problems: Mutex<HealthErrors>,
     /// The shards whose busy tables are loaded, so that they can be owned.
     pub warm_shards: Mutex<ShardSet>,
@@ -115,6 +116,7 @@ async fn serve_node(context: NodeContext, request_runtime: &Handle, replay_runti
         log_position: watch::Sender::default(),
         manifest_number: AtomicU64::new(0),
         problems: Mutex::default(),
+        is_saturated: AtomicBool::new(false),
         warm_shards: Mutex::default(),
     });
     let mut tasks = tokio::task::JoinSet::new();
@@ -283,6 +285,7 @@ impl Node {
             ready_shards: ShardSet::EMPTY,
             blocking_sessions: Vec::new(),
             is_repetition: false,
+            is_saturated: self.is_saturated.load(Ordering::Relaxed),
             untiered_bytes: 0,
             disk_budget_bytes: self.budget.store.disk_budget_bytes,
             problem,

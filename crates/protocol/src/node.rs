@@ -21,6 +21,9 @@ pub struct NodeStatus {
     pub log_problem: Option<String>,
     /// What limits the cluster's rate at this node, while something does.
     pub bottleneck: Option<String>,
+    /// The log leader only: a sentence for each running node that a client finds slow or cannot reach.
+    #[serde(default)]
+    pub degraded_links: Vec<String>,
     pub disk_used_bytes: u64,
     /// `metadata` only: the watermark that a client gets if it attaches to the catalog now.
     pub served_lsn: Option<Lsn>,

@@ -47,6 +47,7 @@ pub async fn send_heartbeats(
             problem: context.status.lock().problem.clone(),
             blocking_sessions: Vec::new(),
             is_repetition: false,
+            is_saturated: false,
         };
         if let Ok(position) = log.call_leader_with_timeout(&heartbeat, HEARTBEAT_TIMEOUT).await {
             if position.layout_lsn > layout_lsn

@@ -49,8 +49,9 @@ pub(super) fn describe_unconfigured_member(config: &ClusterConfig, name: &str) -
     })
 }
 
-pub(super) fn describe_bottleneck(node: &NodeSummary) -> Option<String> {
-    node.status.bottleneck.as_ref().map(|cause| format!("{} limits the rate: {cause}.", node.name))
+pub(super) fn list_bottlenecks(node: &NodeSummary) -> impl Iterator<Item = String> {
+    let own_limit = node.status.bottleneck.as_ref().map(|cause| format!("{} limits the rate: {cause}.", node.name));
+    node.status.degraded_links.iter().cloned().chain(own_limit)
 }
 
 fn describe_certificate_expiry(status: &ClusterStatus) -> Option<String> {

@@ -159,7 +159,7 @@ pub async fn collect_status(config: &ClusterConfig, local_cluster: Option<&Local
             column_files: get_leader_metric(Role::Metadata, "waterline_manifest_data_bytes").map(|bytes| bytes as u64),
         },
         problems: Vec::new(),
-        bottlenecks: nodes.iter().filter_map(diagnosis::describe_bottleneck).collect(),
+        bottlenecks: nodes.iter().flat_map(diagnosis::list_bottlenecks).collect(),
         nodes,
     };
     status.problems = diagnosis::list_problems(&status, &config.settings);

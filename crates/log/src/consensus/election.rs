@@ -189,8 +189,14 @@ impl Consensus {
 
     /// Asks the most advanced confirmed follower to take over. Proposals pause until it has, or for one timeout.
     pub fn transfer_leadership(&mut self) -> Result<()> {
+        self.transfer_leadership_among(|_| true)
+    }
+
+    /// As [`Self::transfer_leadership`], to a follower for which `is_eligible` is true.
+    pub fn transfer_leadership_among(&mut self, is_eligible: impl Fn(&NodeName) -> bool) -> Result<()> {
         let successor = self
             .iter_healthy_peers()
+            .filter(|peer| is_eligible(&peer.name))
             .max_by_key(|peer| self.raft.prs().get(peer.voter_id).map(|progress| progress.matched))
             .ok_or_else(|| error!(Unavailable, "no confirmed follower can take over from {}", self.name))?;
         if self.is_leader() && self.raft.lead_transferee.is_none() {

@@ -2,6 +2,7 @@
 
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
+use waterline_protocol::health::HealthReport;
 use waterline_types::NodeName;
 
 use crate::entry::{Checkpoint, Entry, Incarnation};
@@ -80,6 +81,8 @@ pub enum PeerMessage {
     Ping,
     /// The leader's reply to a vote request of a node that has missed its removal. It changes only that node's status.
     NotMember,
+    /// From a client that may not reach the leader itself. Consensus ignores it.
+    RelayedHealthReport(HealthReport),
 }
 
 impl PeerMessage {
@@ -163,6 +166,7 @@ impl PeerMessage {
             Self::Hello
             | Self::Ping
             | Self::NotMember
+            | Self::RelayedHealthReport(_)
             | Self::Committed(_)
             | Self::ReadProbe { .. }
             | Self::ReadProbeResponse { .. } => {

@@ -2,6 +2,7 @@
 
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
+use waterline_protocol::health::{HealthReport, MIN_SLOW_LATENCY_MS};
 
 use super::membership::Peer;
 use super::message::convert_from_raft_entry;
@@ -84,6 +85,15 @@ impl Consensus {
         if kind == MessageType::MsgSnapshot {
             // Probing resumes at the next heartbeat, and sends the checkpoint again if it was lost.
             self.step_raft(Message { msg_type: MessageType::MsgSnapStatus, from: to, ..Default::default() });
+        }
+    }
+
+    /// On a follower: passes `report` to the leader, if the leader may be slow in it.
+    pub fn relay_health_report(&mut self, report: HealthReport) {
+        let Some(peer_index) = self.peers.iter().position(|peer| peer.voter_id == self.raft.leader_id) else { return };
+        let leader = &self.peers[peer_index].name;
+        if report.log_nodes.iter().any(|(name, latency_ms)| name == leader && *latency_ms >= MIN_SLOW_LATENCY_MS) {
+            self.send(peer_index, PeerMessage::RelayedHealthReport(report));
         }
     }
 

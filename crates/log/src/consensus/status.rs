@@ -4,7 +4,7 @@ use raft::StateRole;
 use waterline_types::{NodeName, Result, error};
 
 use super::membership::Peer;
-use super::{Consensus, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_UNSYNCED_BYTES, TICK_MS};
+use super::{CATCH_UP_ENTRY_COUNT, Consensus, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_UNSYNCED_BYTES, TICK_MS};
 use crate::entry::Membership;
 
 /// A member as this node sees it.
@@ -122,6 +122,15 @@ impl Consensus {
             return Err(error!(Unavailable, "only {healthy_count} log nodes other than {name} are healthy"));
         }
         Ok(())
+    }
+
+    /// On the leader: returns the healthy followers that are not catching up.
+    pub fn list_current_followers(&self) -> Vec<NodeName> {
+        let is_current = |peer: &&Peer| {
+            let progress = self.raft.prs().get(peer.voter_id);
+            progress.is_some_and(|progress| progress.matched + CATCH_UP_ENTRY_COUNT >= self.raft.raft_log.committed)
+        };
+        self.iter_healthy_peers().filter(is_current).map(|peer| peer.name.clone()).collect()
     }
 
     /// On the leader: the followers that can acknowledge entries and win an election.

@@ -4,6 +4,7 @@
 //! It keeps nothing across terms. Time is counted in ticks that the leader has processed, so a leader that stalls does
 //! not blame the others for the heartbeats that it missed.
 
+pub(crate) mod health;
 mod placement;
 mod replay_lag;
 mod shards;
@@ -17,6 +18,7 @@ use waterline_protocol::log::{HEARTBEAT_INTERVAL, NodeHeartbeat};
 use waterline_types::record::SingletonRole;
 use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, Result, SessionId, error};
 
+use self::health::{Activity, HealthPolicy};
 pub use self::placement::PageServerSite;
 use self::replay_lag::ReplayState;
 use crate::consensus::TICK_MS;
@@ -30,6 +32,8 @@ const OWNER_TIMEOUT_TICKS: u64 = 600 / TICK_MS;
 const SUSPICION_TICKS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 * 2 / TICK_MS;
 /// A longer gap between two heartbeats is not explained by a slow packet.
 const MAX_HEARTBEAT_GAP_TICKS: u64 = 300 / TICK_MS;
+/// A page server whose request threads have sent no heartbeat for this long is busy or stalled.
+const BUSY_TICKS: u64 = 500 / TICK_MS;
 /// A session for whose row locks others wait gets this fraction of the session timeout.
 const BLOCKING_SESSION_TIMEOUT_DIVISOR: u64 = 5;
 /// The time that others get to find a new leader.
@@ -59,6 +63,8 @@ pub struct CoordinatorOptions {
 struct NodeRecord {
     heartbeat: NodeHeartbeat,
     heartbeat_tick: u64,
+    /// When the last heartbeat arrived that was not a repetition.
+    original_heartbeat_tick: u64,
     /// Since this tick no gap between heartbeats has exceeded [`MAX_HEARTBEAT_GAP_TICKS`].
     contact_start_tick: u64,
     /// Since this tick every heartbeat has reported a problem.
@@ -81,6 +87,9 @@ enum FirstContact {
 
 pub(crate) struct Coordinator {
     pub options: CoordinatorOptions,
+    pub health: HealthPolicy,
+    /// Set while a fault of the leader may be why sessions are silent.
+    pub is_fencing_suspended: bool,
     tick_count: u64,
     nodes: BTreeMap<NodeName, NodeRecord>,
     /// Has no key of `nodes`.
@@ -99,6 +108,8 @@ impl Coordinator {
     pub fn new(options: CoordinatorOptions) -> Self {
         Self {
             options,
+            health: HealthPolicy::default(),
+            is_fencing_suspended: false,
             tick_count: 0,
             nodes: BTreeMap::new(),
             first_contacts: BTreeMap::new(),
@@ -117,6 +128,8 @@ impl Coordinator {
     pub fn record_heartbeat(&mut self, heartbeat: NodeHeartbeat) {
         let name = heartbeat.process.node.clone();
         let previous = self.get_record(&heartbeat.process);
+        let repeated = previous.filter(|_| heartbeat.is_repetition);
+        let original_heartbeat_tick = repeated.map_or(self.tick_count, |record| record.original_heartbeat_tick);
         let heartbeat = match (heartbeat.is_repetition, previous) {
             (false, _) => heartbeat,
             (true, Some(record)) => record.heartbeat.clone(),
@@ -145,6 +158,7 @@ impl Coordinator {
             problem_start_tick: heartbeat.problem.as_ref().map(|_| problem_start_tick),
             heartbeat,
             heartbeat_tick,
+            original_heartbeat_tick,
             contact_start_tick: continued.map_or(heartbeat_tick, |record| record.contact_start_tick),
             is_refusing_connections: false,
             replay,
@@ -197,12 +211,33 @@ impl Coordinator {
     /// Returns the records to append. `state` must include those of earlier ticks.
     pub fn tick(&mut self, state: &ControlState) -> Vec<Record> {
         self.tick_count += 1;
-        let mut records = self.fence_expired_sessions(state);
+        self.health.tick();
+        self.assess_page_servers();
+        let mut records = if self.is_fencing_suspended { Vec::new() } else { self.fence_expired_sessions(state) };
         records.extend(self.publish_addresses(&state.layout));
         records.extend(self.assign_shards(&state.layout));
         records.extend(self.activate_singleton(state, SingletonRole::Transcoder, Role::Transcoder));
         records.extend(self.activate_singleton(state, SingletonRole::Metadata, Role::Metadata));
         records
+    }
+
+    fn assess_page_servers(&mut self) {
+        let is_any_saturated = self.iter_live_nodes(Role::Pageserver).any(|record| record.heartbeat.is_saturated);
+        for (name, _) in self.nodes.iter().filter(|(_, record)| record.heartbeat.role == Role::Pageserver) {
+            let activity = match self.is_serving(name) {
+                false => Activity::NotServing,
+                true if is_any_saturated => Activity::Saturated,
+                true => Activity::Normal,
+            };
+            self.health.assess_node(name, activity);
+        }
+    }
+
+    /// Whether `node` is a page server that has shards and whose request threads run.
+    pub fn is_serving(&self, node: &NodeName) -> bool {
+        self.nodes.get(node).is_some_and(|record| {
+            !record.heartbeat.ready_shards.is_empty() && self.tick_count - record.original_heartbeat_tick <= BUSY_TICKS
+        })
     }
 
     fn fence_expired_sessions(&mut self, state: &ControlState) -> Vec<Record> {

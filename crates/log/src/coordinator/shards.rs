@@ -1,7 +1,8 @@
 //! Moves the layout toward the ideal placement, one safe step at a time.
 //!
 //! A new replica is added beside the old ones, and those are dropped only when it reports the shard as ready. A
-//! working lock owner is replaced only after it has drained the shard.
+//! working lock owner is replaced only after it has drained the shard, unless clients cannot reach it to end their
+//! transactions.
 //!
 //! **Invariant.** The owner is one of the replicas, however long it is silent. A server drops the locks of a shard that
 //! it loses, and only a change of owner ends their epoch.
@@ -10,6 +11,7 @@ use waterline_types::control::{Layout, ShardPlacement};
 use waterline_types::record::ShardAssignment;
 use waterline_types::{NodeName, ProcessId, Record, ShardId, ShardSet};
 
+use super::health::Condition;
 use super::placement::place_shards;
 use super::{Coordinator, NodeRecord, PageServerSite};
 use crate::consensus::TICK_MS;
@@ -27,7 +29,10 @@ impl Coordinator {
         let (mut assignments, mut draining_shards) = (Vec::new(), ShardSet::EMPTY);
         for ((shard, placement), ideal) in ShardId::iter_all().zip(&layout.shards).zip(&self.ideal_replicas) {
             let mut owner = self.choose_owner(shard, placement, &ideal[0]);
-            let is_planned_move = owner != placement.owner.as_ref() && self.is_owner_working(shard, placement);
+            let is_reachable = |owner: &ProcessId| self.health.get_verdict(&owner.node) != Condition::Unreachable;
+            let is_planned_move = owner != placement.owner.as_ref()
+                && self.is_owner_working(shard, placement)
+                && placement.owner.as_ref().is_some_and(is_reachable);
             if is_planned_move && !(is_drain_overdue && layout.draining_shards.contains(shard)) {
                 draining_shards.insert(shard);
                 owner = placement.owner.as_ref();
@@ -102,7 +107,7 @@ impl Coordinator {
         is_changed.then(|| ShardAssignment { shard, replicas, owner: owner.cloned() })
     }
 
-    /// A working owner yields only to the preferred one, unless it was asked to hand over.
+    /// A working owner yields only to the preferred one, unless it is degraded or was asked to hand over.
     fn choose_owner<'a>(
         &'a self,
         shard: ShardId,
@@ -117,13 +122,23 @@ impl Coordinator {
         let is_proven = |record: &&NodeRecord| record.probation_end_tick <= self.tick_count && !record.replay.is_slow;
         let candidates = placement.replicas.iter().filter_map(get_candidate);
         let successor = match placement.owner.as_ref() {
-            Some(owner) if can_keep_shard(&owner) => get_candidate(preferred).filter(is_proven),
+            Some(owner) if can_keep_shard(&owner) => match self.health.get_verdict(&owner.node) {
+                Condition::Healthy => {
+                    get_candidate(preferred).filter(is_proven).filter(|_| self.health.can_regain_duties(preferred))
+                }
+                _ => candidates
+                    .filter(is_proven)
+                    .find(|record| self.health.should_replace(&owner.node, &record.heartbeat.process.node)),
+            },
             Some(owner) if self.can_keep_duty(owner) && !self.is_responsive(&owner.node) => {
                 { candidates }.find(|record| self.has_stable_contact(record) && !record.replay.is_stalled)
             }
             // Replicas often stall for one reason, and the first to recover must not take every shard.
             Some(owner) if self.is_stalled(owner) && self.can_keep_duty(owner) => { candidates }.find(is_proven),
-            _ => candidates.min_by_key(|record| (record.replay.is_stalled, self.is_handing_over(record))),
+            _ => candidates.min_by_key(|record| {
+                let condition = self.health.get_verdict(&record.heartbeat.process.node);
+                (record.replay.is_stalled, condition, self.is_handing_over(record))
+            }),
         };
         successor.map(|record| &record.heartbeat.process).or(placement.owner.as_ref())
     }

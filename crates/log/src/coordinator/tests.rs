@@ -73,6 +73,7 @@ impl Fixture {
                     problem: self.failing_nodes.contains(node).then(|| "the disk is full".to_owned()),
                     blocking_sessions: self.blocking_sessions.clone(),
                     is_repetition: false,
+                    is_saturated: false,
                 });
             }
             self.coordinator.record_committed_lsn(self.state.lsn);

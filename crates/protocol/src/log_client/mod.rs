@@ -4,6 +4,7 @@
 //! if that has changed or the connection has failed. So overload causes no duplicates and failover needs no timeout.
 
 mod backup_heartbeat;
+mod health_reports;
 mod identity;
 mod read_position;
 mod sequences;

@@ -94,6 +94,10 @@ impl LogFeed {
         let monitor = self.monitor.get_or_insert_with(|| FollowerMonitor::spawn_task(directory.clone()));
         let leader_index = directory.get_leader_index();
         let Some(current_index) = self.node_index.filter(|&index| index != leader_index) else { return };
+        // The node that has just failed may be the only alternative.
+        if Instant::now() < self.follower_retry_time {
+            return;
+        }
         let is_usable = |&index: &usize| index != leader_index && !monitor.is_slow(index);
         let mut next_index = self.original_index.take_if(|index| is_usable(index));
         if next_index.is_none() && monitor.is_slow(current_index) {

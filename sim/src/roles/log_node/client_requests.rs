@@ -52,6 +52,10 @@ impl LogProcess {
             }
             LogRequest::GetTerm(_, responder) => responder.send(Ok(node.get_consensus().get_term_report())),
             LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
+            LogRequest::HealthReport(report, responder) => {
+                node.record_health_report(report);
+                responder.send(Ok(()));
+            }
             LogRequest::GetLogStatus(_, responder) => responder.send(Ok(node.get_status())),
             _ => unreachable!("not a request of a simulated client"),
         }
