@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use waterline_protocol::page::{LockConflict, LockWait, PageRequest, PollLockConflicts, Resolution};
 use waterline_protocol::transport::Peer;
 use waterline_transaction::lock_slots::{LockSlots, SlotNumber};
@@ -53,12 +53,19 @@ struct RequestHistory {
 pub(crate) struct ConflictResolver {
     histories: Mutex<HashMap<TransactionId, Arc<Mutex<RequestHistory>>>>,
     /// The newest session that has requested a provisional lock.
-    session: watch::Sender<Option<SessionId>>,
+    session: Mutex<Option<SessionId>>,
+    /// A `watch` channel would wake the tasks in a random order, which a simulation cannot repeat.
+    session_changed: Notify,
 }
 
 impl ConflictResolver {
     pub fn register_transaction(self: &Arc<Self>, id: TransactionId) -> ProvisionalRequests {
-        self.session.send_if_modified(|session| std::mem::replace(session, Some(id.session).max(*session)) != *session);
+        let mut session = self.session.lock();
+        if *session < Some(id.session) {
+            *session = Some(id.session);
+            self.session_changed.notify_waiters();
+        }
+        drop(session);
         let history = self.histories.lock().entry(id).or_default().clone();
         ProvisionalRequests { resolver: self.clone(), id, history }
     }
@@ -77,7 +84,10 @@ impl ConflictResolver {
 
     /// Resolves the conflicts that `owner` reports. Sends nothing before the client's first provisional request.
     pub async fn serve_owner(self: Arc<Self>, owner: Arc<Peer<PageRequest>>) {
-        drop(self.session.subscribe().wait_for(Option::is_some).await);
+        let session_changed = self.session_changed.notified();
+        if self.session.lock().is_none() {
+            session_changed.await;
+        }
         loop {
             self.poll_conflicts(&owner).await;
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -86,13 +96,14 @@ impl ConflictResolver {
 
     /// Returns when a call fails or the session is replaced.
     async fn poll_conflicts(&self, owner: &Peer<PageRequest>) {
-        let mut sessions = self.session.subscribe();
-        let Some(session) = *sessions.borrow_and_update() else { return };
+        let mut session_changed = std::pin::pin!(self.session_changed.notified());
+        let session = *self.session.lock();
+        let Some(session) = session else { return };
         let mut request = PollLockConflicts { session, resolutions: Vec::new() };
         loop {
             let reply = tokio::select! {
                 biased;
-                _ = sessions.changed() => return,
+                () = &mut session_changed => return,
                 reply = owner.call(&request) => reply,
             };
             let Ok(conflicts) = reply else { return };
