@@ -19,7 +19,9 @@ def create_accounts(cluster: Cluster) -> None:
 
 def commit_deposit(cluster: Cluster, compute_index: int) -> None:
     """Locks rows on every page server. A failover may fail an attempt."""
-    statement = "WITH updated AS (UPDATE accounts SET balance = balance + 1) INSERT INTO deposits VALUES (1) RETURNING 1"
+    statement = (
+        "WITH updated AS (UPDATE accounts SET balance = balance + 1) INSERT INTO deposits VALUES (1) RETURNING 1"
+    )
     wait_until(
         lambda: cluster.query(statement, compute_index=compute_index),
         "a committed deposit",
