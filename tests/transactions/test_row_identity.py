@@ -109,21 +109,27 @@ def test_delete_that_a_trigger_cancels_does_not_block_an_insert(shared_cluster: 
         ("DELETE FROM items", "INSERT INTO items SELECT id, 7 FROM items", 1, "SELECT 0"),
     ],
 )
+@pytest.mark.parametrize("is_update_target", [False, True])
 def test_later_action_of_a_rule_reads_entries_that_match_its_rows(
-    shared_cluster: Cluster, other_change: str, action: str, amount: int, expected: str
+    shared_cluster: Cluster, other_change: str, action: str, amount: int, expected: str, is_update_target: bool
 ) -> None:
+    """Key 1 has two versions in the rule's snapshot, so only the scan of an UPDATE's target avoids 40001."""
+    later_action = "UPDATE items SET note = 'b'" if is_update_target else "INSERT INTO amounts SELECT amount FROM items"
     with open_sessions(shared_cluster, 0, 1) as (updater, other):
         updater.run_checked(
             f"""CREATE TABLE items (id int PRIMARY KEY, amount int, note text); CREATE INDEX ON items (amount);
                 INSERT INTO items VALUES (1, 1); CREATE TABLE amounts (amount int); CREATE TABLE events (id int);
                 CREATE RULE change AS ON INSERT TO events DO INSTEAD (
-                    {action}; INSERT INTO amounts SELECT amount FROM items WHERE amount = {amount})"""
+                    {action}; {later_action} WHERE amount = {amount})"""
         )
         other.run_checked(f"BEGIN; {other_change}")
         future = updater.start_blocked("INSERT INTO events VALUES (1)")
         other.run_checked("COMMIT")
-        assert future.result().sqlstate is None
-        assert other.run("TABLE amounts") == expected
+        if is_update_target:
+            assert future.result().sqlstate is None
+            assert other.run("SELECT amount FROM items WHERE note = 'b'") == expected
+        else:
+            assert get_summary(future) == "40001"
 
 
 def test_rounded_maximum_timestamp_is_readable_inside_other_types(oracle: Oracle) -> None:
@@ -168,20 +174,20 @@ def test_longest_key_can_be_changed(shared_cluster: Cluster) -> None:
 def test_later_action_of_a_rule_merges_own_rows_with_those_of_its_snapshot(
     shared_cluster: Cluster, index_kind: str, clauses: str, expected: str
 ) -> None:
-    """Row 5 takes the value that row 4 has in the snapshot, and row 7 is not in the snapshot."""
+    """Only rows 2 to 4 are in the snapshot, so no key has two versions. Row 5 takes the value that row 4 has there."""
     with open_sessions(shared_cluster, 0, 1) as (updater, other):
         updater.run_checked(
             f"""CREATE TABLE items (id int PRIMARY KEY, amount int, note text); CREATE {index_kind} ON items (amount);
-                INSERT INTO items SELECT id, 10 * id FROM generate_series(1, 6) AS id;
+                INSERT INTO items SELECT id, 10 * id FROM generate_series(2, 4) AS id;
                 CREATE TABLE results (position serial, id int, amount int); CREATE TABLE events (id int);
                 CREATE RULE change AS ON INSERT TO events DO INSTEAD (
-                    UPDATE items SET note = 'a' WHERE id IN (1, 5); DELETE FROM items WHERE id = 6;
+                    INSERT INTO items VALUES (1), (5), (6) ON CONFLICT (id) DO UPDATE SET note = 'a';
+                    DELETE FROM items WHERE id = 6;
                     INSERT INTO results (id, amount) SELECT id, amount FROM items {clauses});
                 SET enable_seqscan = off; SET enable_sort = off"""
         )
-        other.run_checked("BEGIN; INSERT INTO items VALUES (7, 5)")
-        for row_id, amount in [(1, 25), (4, 45), (5, 40), (6, 50)]:
-            other.run_checked(f"UPDATE items SET amount = {amount} WHERE id = {row_id}")
+        other.run_checked("BEGIN; UPDATE items SET amount = 45 WHERE id = 4")
+        other.run_checked("INSERT INTO items VALUES (1, 25), (5, 40), (6, 50), (7, 5)")
         future = updater.start_blocked("INSERT INTO events VALUES (1)")
         other.run_checked("COMMIT")
         assert future.result().sqlstate is None
