@@ -3,12 +3,13 @@
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
+from harness.pending_queries import count_finished, receive_outcome, send_queries
 
 MAX_BACKENDS = 40
 CLIENT_COUNT = 80
@@ -73,4 +74,12 @@ def test_builtin_function_control(cluster: Cluster) -> None:
     "with 40001 once such waiters hold three quarters of max_backends.",
 )
 def test_other_statement_outside_a_block(cluster: Cluster, statement: str) -> None:
-    assert count_errors(cluster, statement) == {}
+    cluster.query(SCHEMA)
+    with ExitStack() as stack, cluster.connect_postgres() as holder:
+        with holder.transaction():
+            holder.execute("SELECT FROM products FOR UPDATE")
+            waiters = send_queries(stack, cluster, statement.encode(), CLIENT_COUNT)
+            # The timeout expires if all waiters stay queued, which is the correct behaviour.
+            with suppress(TimeoutError):
+                wait_until(lambda: count_finished(waiters), "an eviction", timeout_seconds=20)
+        assert set(map(receive_outcome, waiters)) <= {None, b"1"}
