@@ -68,3 +68,17 @@ and compactions now retry for 30 s. By itself that took the same test from one r
 ## Not done: a cold row in one GET
 
 `page_copy_percent = 100` gives 1.2 GETs, and 141 stored bytes an order instead of 115. The goal for storage is 130, so the default stays.
+
+## Independent test of row positions from page servers
+
+No fault was found in one run on a development build of 5f0a425, with two page servers, 1 MiB files and a cold table of 16,000 rows with a secondary index.
+
+- **Writes**, before and after each event: single, batched and repeated refunds, key changes, key swaps in one transaction, deletes with reinserts, upserts,
+  and deletes rolled back to a savepoint.
+- **Events:** compaction, purge, a killed page server (twice), a killed transcoder, reads by a snapshot older than a fold and an eviction, ADD and DROP COLUMN, a rewrite by
+  ALTER TYPE between refunds of one transaction, VACUUM FULL and REINDEX. The writes also ran for 45 s beside loops of purge and eviction, and for 45 s beside
+  eviction and background compaction.
+- **Checks:** at each of 12 checkpoints, every key and refund count in PostgreSQL, the query server and DuckDB equalled the client's model, and
+  `waterline verify` passed. Folds used over 32,000 positions from page servers, beside 1,142 compactions.
+
+Not tried: partitioned tables, damaged files, a change of the shard layout, and a restore.

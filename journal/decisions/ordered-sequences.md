@@ -48,3 +48,26 @@ are dependable and the times are not. A request is one from a backend to its gat
 
 The 2,000 single inserts made about 2,020 log entries both before and after. An insert with CACHE 1 also loses its key reservation, so its commit
 checks the key at the lock owner: it takes three round trips instead of one.
+
+## Independent test
+
+On a development build of 5f0a425, 24 interleavings of two sessions ran on two compute nodes and on stock PostgreSQL. Three faults are open. All come from
+the ranges of bulk statements.
+
+| Case | PostgreSQL | Waterline | Cause | Test |
+|---|---|---|---|---|
+| A function calls `nextval` 21 times, waits on a unique key, and calls it again. A VALUES list behaves alike | Holder 22, waiter 23 | Holder 23, waiter 22 | `HeldRange::is_usable` ignores pending duplicate checks, so the call runs before the wait | `test_sequence_value_precedes_unique_wait.py` |
+| `last_value` during and after a statement that takes 6 values | 6, 6 | 9, 6 | The leader reports the end of the range, and the return lowers it | `test_unused_sequence_range_is_visible.py` |
+| `nextval` with MAXVALUE 5, beside a five-row INSERT that has used one value | 2 | 2200H, or 1 with CYCLE | A range may include all remaining values | The same |
+
+What held:
+
+- **Faults under load.** Six clients mixed single calls, bulk statements, inserts that fail on a duplicate key and updates of a hot row, beside 21 changes
+  of INCREMENT. The leader was killed three times and paused three times, each compute node was killed once, and all log nodes were killed together once.
+  21,077 statements returned 395,084 values. None was a duplicate, or less than a value returned before its statement began.
+- **Other waits after 21 calls.** A value after a wait in UPDATE or ON CONFLICT DO NOTHING exceeded the holder's.
+- **Returned values.** A value taken after a duplicate key reached neither an exception handler's variable nor a NOTICE.
+- **`setval` during another node's blocked bulk statement**, also to exactly the end of its range, gave PostgreSQL's values. So did ALTER SEQUENCE with a
+  waiting `nextval`, committed or rolled back. Changes of CACHE and SET UNLOGGED kept the order.
+
+Not tried: network partitions, `setval` and CYCLE during faults, COPY, and cursors.
