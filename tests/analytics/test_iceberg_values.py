@@ -10,7 +10,7 @@ import pyarrow.parquet
 import pytest
 
 from harness import Cluster
-from harness.readers import CATALOG_ENGINES, attach_engine
+from harness.readers import CATALOG_ENGINES, RESCALING_SETTINGS, attach_engine
 
 UNREPRESENTABLE_VALUES = [
     ("numeric(6,2)", "NaN"),
@@ -54,7 +54,7 @@ ALTER TABLE swapped RENAME a TO old_a; ALTER TABLE swapped RENAME b TO a;
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster) -> Cluster:
-    cluster: Cluster = start_shared_cluster({"settings.max_staleness_seconds": 1200}, computes=1)
+    cluster: Cluster = start_shared_cluster({"settings.max_staleness_seconds": 1200, **RESCALING_SETTINGS}, computes=1)
     for script in (SCHEMA, CHANGES):
         cluster.query(script)
         cluster.tier()

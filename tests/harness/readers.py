@@ -15,6 +15,8 @@ from harness.engines import Row, create_duckdb, normalize_rows
 
 CATALOG_ENGINES = ("duckdb", "pyiceberg", "polars", "clickhouse")
 READER_ENGINES = (*CATALOG_ENGINES, "adbc")
+# ClickHouse is otherwise refused a plain `numeric`.
+RESCALING_SETTINGS = {"analytics.allow_decimal_rescaling": True}
 
 # The AWS libraries in these engines would otherwise ask the instance metadata service for a region.
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"

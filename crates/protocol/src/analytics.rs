@@ -34,6 +34,10 @@ pub struct AnalyticsConfig {
     /// filters and joins. Turn it on if all values are normalized. See `journal/bugs/citext_compares_as_bytes.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_plain_text_comparison: bool,
+    /// Makes the catalog serve ClickHouse a wide decimal as `Decimal(76, 9)`. Off, because it then truncates constants and
+    /// quotients. Turn it on if 9 fractional digits suffice. See `journal/bugs/clickhouse_truncates_to_nine_digits.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_decimal_rescaling: bool,
 }
 
 /// What the catalog gives an engine to read a table's files with.

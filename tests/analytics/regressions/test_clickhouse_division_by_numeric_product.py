@@ -1,7 +1,14 @@
 """A quotient whose divisor is the product of two plain `numeric` columns must be right in ClickHouse."""
 
+import pytest
+
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.readers import RESCALING_SETTINGS, attach_engine
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster) -> Cluster:
+    return start_shared_cluster(RESCALING_SETTINGS, computes=1)
 
 
 def test_product_as_divisor(shared_cluster: Cluster) -> None:

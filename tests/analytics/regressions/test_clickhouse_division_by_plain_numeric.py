@@ -3,7 +3,12 @@
 import pytest
 
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.readers import RESCALING_SETTINGS, attach_engine
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster) -> Cluster:
+    return start_shared_cluster(RESCALING_SETTINGS, computes=1)
 
 
 def compare_quotient(cluster: Cluster, table: str, rate_type: str, expression: str = "1 / rate") -> None:

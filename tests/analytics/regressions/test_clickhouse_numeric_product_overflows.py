@@ -5,8 +5,13 @@ from decimal import Decimal
 import pytest
 
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.readers import RESCALING_SETTINGS, attach_engine
 from upgrade.archive import extract_archive
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster) -> Cluster:
+    return start_shared_cluster(RESCALING_SETTINGS, computes=1)
 
 
 def compare_product(cluster: Cluster, table: str, column_type: str, factors: list[int]) -> None:
@@ -86,7 +91,7 @@ def test_tenth_fractional_digit_is_refused(shared_cluster: Cluster, table: str, 
 @pytest.mark.parametrize("format_version", [1, 2, 3])
 def test_files_of_earlier_formats_are_repaired(format_version: int) -> None:
     sql = "SELECT 50000 / (amount * amount), amount * amount * amount * amount FROM {} WHERE id = 2"
-    with extract_archive(format_version) as directory, Cluster.create(directory) as cluster:
+    with extract_archive(format_version) as directory, Cluster.create(directory, RESCALING_SETTINGS) as cluster:
         cluster.run_command("tier", "--compact")
         with attach_engine(cluster, "clickhouse") as reader:
             assert reader.execute_sql(sql.format(reader.format_table_name("fees"))) == [(5, 10**8)]

@@ -54,7 +54,9 @@ impl ClientLibrary {
             | Defect::InexpressibleDefault
             | Defect::NondeterministicText => true,
             Defect::IncomparableDefault => self == Self::PyIceberg { is_patched: false },
-            Defect::TimeOfDay | Defect::ExcessScale | Defect::UnknownScale => self == Self::ClickHouse,
+            Defect::TimeOfDay | Defect::ExcessScale | Defect::UnknownScale | Defect::WideScale => {
+                self == Self::ClickHouse
+            }
             Defect::UnknownPrecision => false,
             Defect::AmbiguousName => !self.distinguishes_case(),
             Defect::UuidBounds => matches!(self, Self::Java { .. }),

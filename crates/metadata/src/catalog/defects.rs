@@ -45,6 +45,8 @@ pub enum Defect {
     ExcessScale,
     /// The file is of a format version before 4, which does not tell whether it has an `ExcessScale`.
     UnknownScale,
+    /// At the decimal's own scale ClickHouse overflows, and at a smaller one it truncates constants and quotients.
+    WideScale,
 }
 
 impl Defect {
@@ -103,7 +105,12 @@ impl Defect {
             }
             Self::ExcessScale => {
                 "has a value with more than 9 fractional digits, with which ClickHouse's arithmetic overflows without \
-                 an error; add a stored generated column that rounds it"
+                 an error; add a stored generated column of type numeric(38,9)"
+            }
+            Self::WideScale => {
+                "is a numeric whose scale may exceed 9, with which ClickHouse overflows or truncates without an error; \
+                 add a stored generated column of type numeric(38,9), or set analytics.allow_decimal_rescaling = true \
+                 to serve it with 9 fractional digits"
             }
             Self::AmbiguousName => "differs from another column only in case; rename one",
             Self::ReusedName => {
@@ -134,6 +141,7 @@ struct ExpectedColumn {
 /// Returns the defect that `column` has in every file.
 pub(super) fn find_type_defect(column: &Column) -> Option<Defect> {
     match column.column_type {
+        _ if is_rescaled_for_clickhouse(get_iceberg_type(column)) => Some(Defect::WideScale),
         ColumnType::Time => Some(Defect::TimeOfDay),
         ColumnType::Text => {
             let sql_type = column.sql_type.as_ref()?;

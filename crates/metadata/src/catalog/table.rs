@@ -61,7 +61,11 @@ impl TableSource {
             .into_iter()
             .filter_map(|partition| Some((partition.clone(), manifest.tables.get(&partition.id)?.clone())))
             .collect();
-        let is_allowed = |defect| defect == Defect::NondeterministicText && config.allow_plain_text_comparison;
+        let is_allowed = |defect| match defect {
+            Defect::NondeterministicText => config.allow_plain_text_comparison,
+            Defect::WideScale => config.allow_decimal_rescaling,
+            _ => false,
+        };
         let omitted_columns = find_defective_columns(descriptor, &partitions, |defect| {
             client.is_affected_by(defect) && !is_allowed(defect)
         });
