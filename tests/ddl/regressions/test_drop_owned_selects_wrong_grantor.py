@@ -19,11 +19,21 @@ CASES = {
         "GRANT INSERT ON staging TO {clerk} WITH GRANT OPTION; SET ROLE {clerk}; GRANT INSERT ON staging TO {guest}",
         ["42501", "INSERT 0 1"],
     ),
+    # PostgreSQL selects a grantor for each column too.
+    "column_grantor": (
+        "GRANT ALL (id) ON staging TO {clerk} WITH GRANT OPTION; REVOKE INSERT ON staging FROM {grantor};"
+        "SET ROLE {clerk}; GRANT INSERT (id) ON staging TO {guest}",
+        ["42501", "42501"],
+    ),
 }
 
 
+def create_role_names() -> dict[str, str]:
+    return {name: f"{name}_{uuid.uuid4().hex}" for name in ("guest", "clerk", "grantor", "manager")}
+
+
 def check_privileges(cluster: Cluster, case: str, compute_index: int, is_membership_committed: bool) -> None:
-    roles = {name: f"{name}_{uuid.uuid4().hex}" for name in ("guest", "clerk", "grantor", "manager")}
+    roles = create_role_names()
     grant_sql, expected = CASES[case]
     with open_sessions(cluster, 0, compute_index) as (administrator, table_session):
         administrator.run_checked(ROLES.format(**roles))
@@ -37,13 +47,6 @@ def check_privileges(cluster: Cluster, case: str, compute_index: int, is_members
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="wrong answer: If a non-superuser has an uncommitted role membership, and several of its roles have "
-    "privileges on another node's temporary table, its DROP OWNED can keep a privilege there that PostgreSQL revokes, "
-    "or revoke another one.",
-)
 def test_uncommitted_membership(shared_cluster: Cluster, case: str) -> None:
     check_privileges(shared_cluster, case, compute_index=1, is_membership_committed=False)
 
@@ -56,3 +59,17 @@ def test_committed_membership_control(shared_cluster: Cluster, case: str) -> Non
 @pytest.mark.parametrize("case", CASES)
 def test_same_node_control(shared_cluster: Cluster, case: str) -> None:
     check_privileges(shared_cluster, case, compute_index=0, is_membership_committed=False)
+
+
+@pytest.mark.parametrize("compute_index", [0, 1])
+def test_uncommitted_revocation_of_membership(shared_cluster: Cluster, compute_index: int) -> None:
+    roles = create_role_names()
+    with open_sessions(shared_cluster, 0, compute_index) as (administrator, table_session):
+        administrator.run_checked((ROLES + "; GRANT {guest} TO {manager}").format(**roles))
+        for sql in (SCHEMA, CASES["second_grantor"][0], "SET ROLE {guest}"):
+            table_session.run_checked(sql.format(**roles))
+        sql = "BEGIN; REVOKE {grantor} FROM {manager}; SET ROLE {manager}; DROP OWNED BY {guest}; COMMIT"
+        administrator.run_checked(sql.format(**roles))
+        assert [table_session.run(sql) for sql in ("TABLE staging", "INSERT INTO staging VALUES (8)")] == ["7", "42501"]
+        sql = "SELECT count(*) FROM pg_auth_members WHERE member = '{manager}'::regrole"
+        assert table_session.run(sql.format(**roles)) == "2"

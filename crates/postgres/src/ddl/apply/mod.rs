@@ -5,6 +5,7 @@ mod descriptor_upgrade;
 pub mod fixed_catalog;
 pub mod launcher;
 pub mod lease_checks;
+pub mod memberships;
 pub mod sql_types;
 pub mod temporary_children;
 pub mod temporary_dependents;

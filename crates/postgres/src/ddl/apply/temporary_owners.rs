@@ -10,6 +10,7 @@ use std::ffi::CString;
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
+use super::memberships::{Membership, with_memberships};
 use super::temporary_dependents::{CatalogObject, drop_cascaded_objects};
 use super::temporary_sessions::{reject_object_in_database, reject_temporary_object};
 use crate::pg::ffi::call_guarded;
@@ -103,8 +104,8 @@ pub struct OwnerChange {
     pub behavior: pg_sys::DropBehavior::Type,
     /// The `current_user` of the statement, or the bootstrap superuser for any superuser.
     pub user: u32,
-    /// The other roles whose privileges `user` has, unless it is a superuser. Their memberships may be uncommitted.
-    pub inherited_roles: Vec<u32>,
+    /// Those through which `user` inherits, unless it is a superuser. They may be uncommitted.
+    pub memberships: Option<BTreeSet<Membership>>,
 }
 
 struct PendingChange {
@@ -125,26 +126,16 @@ impl OwnerChange {
             .collect()
     }
 
-    /// Returns the role that revokes the privileges of `dependent`. That is `user`, unless one of its memberships is uncommitted
-    /// and so invisible here.
-    unsafe fn select_revoker(&self, Dependent { object, role, .. }: Dependent) -> u32 {
-        if self.inherited_roles.iter().all(|&other| pg_sys::has_privs_of_role(self.user.into(), other.into())) {
-            return self.user;
-        }
-        let iter_candidates = || [self.user].into_iter().chain(self.inherited_roles.iter().copied());
-        let is_owner = |&other: &u32| pg_sys::object_ownercheck(object.catalog.into(), object.oid.into(), other.into());
-        let is_other_grantee =
-            |&other: &u32| other != role && list_dependents(other).iter().any(|each| each.object.oid == object.oid);
-        iter_candidates().find(is_owner).or_else(|| iter_candidates().find(is_other_grantee)).unwrap_or(role)
-    }
-
     /// After an error, the rollback restores the user.
     unsafe fn revoke_privileges(&self, dependent: Dependent) {
         let (Dependent { object, role, .. }, mut user, mut context) = (dependent, Oid::INVALID, 0);
         pg_sys::GetUserIdAndSecContext(&mut user, &mut context);
-        let revoker = self.select_revoker(dependent).into();
-        pg_sys::SetUserIdAndSecContext(revoker, context | pg_sys::SECURITY_LOCAL_USERID_CHANGE as i32);
-        pg_sys::RemoveRoleFromObjectACL(role.into(), object.catalog.into(), object.oid.into());
+        pg_sys::SetUserIdAndSecContext(self.user.into(), context | pg_sys::SECURITY_LOCAL_USERID_CHANGE as i32);
+        let revoke = || pg_sys::RemoveRoleFromObjectACL(role.into(), object.catalog.into(), object.oid.into());
+        match &self.memberships {
+            Some(memberships) => with_memberships(self.user, memberships, revoke),
+            None => revoke(),
+        }
         pg_sys::SetUserIdAndSecContext(user, context);
     }
 }

@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use pgrx::pg_sys::{self, DropBehavior, Node, NodeTag, SubTransactionId};
 
 use super::adaptations::find_shared_relation;
+use crate::ddl::apply::memberships::list_memberships;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange, StatementChanges};
 use crate::ddl::apply::temporary_owners::OwnerChange;
 use crate::ddl::peers::PeerRequest;
@@ -13,7 +14,6 @@ use crate::pg::ffi::iter_pointers;
 use crate::pg::local::BackendLocal;
 use crate::pg::settings;
 use crate::transaction::catalog::constraints::{CONSTRAINT, find_constraint};
-use crate::transaction::catalog::{OpenRelation, get_form, scan_catalog};
 
 /// The changes of the running statement that no other node has checked yet.
 pub(super) static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, ObjectChange)>>> =
@@ -95,20 +95,11 @@ unsafe fn build_owner_change(statement: *mut Node) -> Option<OwnerChange> {
         _ => return None,
     };
     let roles = iter_pointers(roles).map(|role| pg_sys::get_rolespec_oid(role, false).into()).collect();
-    let (user, inherited_roles) = match pg_sys::superuser() {
-        true => (pg_sys::BOOTSTRAP_SUPERUSERID, Vec::new()),
-        false => (pg_sys::GetUserId().into(), list_inherited_roles(pg_sys::GetUserId())),
+    let (user, memberships) = match pg_sys::superuser() {
+        true => (pg_sys::BOOTSTRAP_SUPERUSERID, None),
+        false => (pg_sys::GetUserId().into(), Some(list_memberships(pg_sys::GetUserId().into()))),
     };
-    Some(OwnerChange { roles, new_owner, behavior, user, inherited_roles })
-}
-
-unsafe fn list_inherited_roles(user: pg_sys::Oid) -> Vec<u32> {
-    let roles = OpenRelation::open(pg_sys::AuthIdRelationId, pg_sys::AccessShareLock);
-    let rows = scan_catalog(&roles, pg_sys::Oid::INVALID, &mut []).into_iter();
-    rows.map(|row| get_form::<pg_sys::FormData_pg_authid>(row).oid)
-        .filter(|&role| role != user && pg_sys::has_privs_of_role(user, role))
-        .map(Into::into)
-        .collect()
+    Some(OwnerChange { roles, new_owner, behavior, user, memberships })
 }
 
 /// Returns whether the transaction has run DROP OWNED or REASSIGN OWNED, which other nodes apply when it commits.
