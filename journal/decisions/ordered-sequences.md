@@ -51,7 +51,7 @@ checks the key at the lock owner: it takes three round trips instead of one.
 
 ## Independent test
 
-On a development build of 5f0a425, 24 interleavings of two sessions ran on two compute nodes and on stock PostgreSQL. Three faults are open. All come from
+On a development build of 5f0a425, 24 interleavings of two sessions ran on two compute nodes and on stock PostgreSQL. Three faults were found, and are [fixed](#ranges-and-duplicate-checks). All came from
 the ranges of bulk statements.
 
 | Case | PostgreSQL | Waterline | Cause | Test |
@@ -71,3 +71,20 @@ What held:
   waiting `nextval`, committed or rolled back. Changes of CACHE and SET UNLOGGED kept the order.
 
 Not tried: network partitions, `setval` and CYCLE during faults, COPY, and cursors.
+
+## Ranges and duplicate checks
+
+A value from a held range preceded the wait of an earlier row's deferred duplicate check.
+
+| Option | Result |
+|---|---|
+| Run the pending checks before every value | Exact, but a round trip for each row of every table with a `serial` key |
+| Take values early, and fail or repeat the statement if a check has waited | Not enough: a holder that ends before the check is sent causes no wait. It would also fail ordinary loads with 40001 |
+| Run the checks first unless the key is generated, and lock an INSERT's other keys ahead (chosen) | Exact for the keys that transactions share. Only a wait on a generated key needs 40001, and only if the sequence has advanced |
+
+To lock ahead, the input runs while `nextval` returns null, and those columns are evaluated again when the executor asks for the row. That needs no change
+of the plan. COPY needs nothing: PostgreSQL itself takes the values of up to 1,000 buffered rows before it inserts them. A loop of single-row inserts with
+a `serial` column and another unique key now takes a round trip for each row.
+
+Two changes in the leader fix the other faults. A read of the counters makes all earlier grants final, so `last_value` never decreases; the price is a
+gap. A grant has at most a sixteenth of the remaining values, and one value once fewer than 32 remain.

@@ -24,12 +24,6 @@ def block_bulk_insert(loader: Session, holder: Session, sequence_options: str = 
     assert get_summary(future) == "23514"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="wrong answer: During a bulk statement, `last_value` of a CACHE 1 sequence includes the statement's unused "
-    "values, so it can decrease afterwards, and a later `nextval` can return less than it showed.",
-)
 def test_next_value_exceeds_earlier_last_value(shared_cluster: Cluster) -> None:
     with open_sessions(shared_cluster, 0, 1) as (loader, holder):
         with block_bulk_insert(loader, holder):
@@ -37,12 +31,6 @@ def test_next_value_exceeds_earlier_last_value(shared_cluster: Cluster) -> None:
         assert int(holder.run("SELECT nextval('order_ids')")) > last_value
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="other: While a bulk statement's unused values reach the limit of a CACHE 1 sequence, another session's "
-    "`nextval` fails with 2200H or, with CYCLE, wraps around early.",
-)
 @pytest.mark.parametrize("sequence_options", ["MAXVALUE 5", "MAXVALUE 5 CYCLE"])
 def test_unused_values_do_not_exhaust_sequence(shared_cluster: Cluster, sequence_options: str) -> None:
     with open_sessions(shared_cluster, 0, 1) as (loader, holder):

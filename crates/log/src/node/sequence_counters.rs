@@ -2,7 +2,9 @@
 //!
 //! **Invariant.** Every granted value is covered by an `AllocateSequence` record of this term, the *reservation*, which
 //! commits before the grant is sent. A later leader, and a restored cluster, therefore continue after it.
+//! A value that `get_sequence_states` has reported is never returned.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use waterline_protocol::sequence::{
@@ -19,6 +21,8 @@ use crate::consensus::TICK_MS;
 
 /// A reservation is sized to last this long. Its unused values are skipped when the leader changes.
 const RESERVATION_TICKS: u64 = 1000 / TICK_MS;
+/// A grant has at most this fraction of the values up to the limit, so that its unused ones cannot exhaust the sequence.
+const REMAINING_COUNT_DIVISOR: u32 = 16;
 
 #[derive(Clone, Copy)]
 struct Reservation {
@@ -34,8 +38,6 @@ struct Counter {
     reservation: Reservation,
     state: SequenceState,
     last_grant: GrantId,
-    /// The state that `last_grant` left, before any of its values were returned.
-    granted_state: SequenceState,
 }
 
 impl Counter {
@@ -44,17 +46,13 @@ impl Counter {
         control.sequences.get(&sequence) == Some(&self.reservation.state)
             && control.sequence_resets.get(&sequence) < Some(&self.reservation.lsn)
     }
-
-    /// Returns whether `state` is the counter's state, or one that only returned values follow.
-    fn is_unused_after(&self, state: SequenceState) -> bool {
-        let (first, last) = (self.state.last_value, self.granted_state.last_value);
-        state == self.state || state.is_called && (first.min(last)..=first.max(last)).contains(&state.last_value)
-    }
 }
 
 pub(super) struct SequenceCounters {
     term: u64,
     change_count: u64,
+    /// The `change_count` of the last result of `get_sequence_states`.
+    reported_change_count: Cell<u64>,
     by_sequence: BTreeMap<SequenceId, Counter>,
 }
 
@@ -65,15 +63,22 @@ fn get_next_value(state: SequenceState, increment: i64) -> i128 {
 
 impl SequenceCounters {
     pub fn new(term: u64) -> Self {
-        Self { term, change_count: 0, by_sequence: BTreeMap::new() }
+        Self { term, change_count: 0, reported_change_count: Cell::new(0), by_sequence: BTreeMap::new() }
     }
 
     fn get_current_counter(&self, sequence: SequenceId, control: &ControlState) -> Option<Counter> {
         self.by_sequence.get(&sequence).filter(|counter| counter.is_current(sequence, control)).copied()
     }
 
+    fn is_returnable(&self, grant: GrantId) -> bool {
+        grant.number > self.reported_change_count.get()
+    }
+
     fn return_values(&mut self, SequenceReturn { sequence, last_grant, state }: SequenceReturn) {
-        if let Some(counter) = self.by_sequence.get_mut(&sequence).filter(|counter| counter.last_grant == last_grant) {
+        if self.is_returnable(last_grant)
+            && let Some(counter) =
+                self.by_sequence.get_mut(&sequence).filter(|counter| counter.last_grant == last_grant)
+        {
             counter.state = state;
             self.change_count += 1;
         }
@@ -84,7 +89,7 @@ impl SequenceCounters {
         for change in &commit.catalog_changes {
             let &CatalogChange::RequireSequenceState(sequence, state) = change else { continue };
             let is_unused = match self.get_current_counter(sequence, control) {
-                Some(counter) => counter.is_unused_after(state),
+                Some(counter) => counter.state == state,
                 None => control.sequences.get(&sequence) == Some(&state),
             };
             if !is_unused {
@@ -111,8 +116,9 @@ impl<S> Sequencer<S> {
         };
         let counter = self.counters.get_current_counter(sequence, &self.state);
         let old_state = counter.map_or(logged_state, |counter| counter.state);
-        let range = get_sequence_range(Some(&old_state), &definition, count)
+        let mut range = get_sequence_range(Some(&old_state), &definition, u32::MAX)
             .ok_or_else(|| error!(SequenceExhausted, "sequence {sequence} has reached its limit"))?;
+        range.count = count.min(range.count / REMAINING_COUNT_DIVISOR).max(1);
         let restarts_cycle = get_next_value(old_state, definition.increment) != range.first.into();
         let reserved_count = match restarts_cycle {
             true => 0,
@@ -140,13 +146,13 @@ impl<S> Sequencer<S> {
         let id = GrantId { term: self.counters.term, number: self.counters.change_count };
         let last_value = range.first.wrapping_add(definition.increment.wrapping_mul((range.count - 1).into()));
         let state = SequenceState { last_value, is_called: true };
-        self.counters
-            .by_sequence
-            .insert(sequence, Counter { reservation, state, last_grant: id, granted_state: state });
+        self.counters.by_sequence.insert(sequence, Counter { reservation, state, last_grant: id });
         // A return must not cross the restart of a cycle, because the reservation has passed it.
         let (previous_id, initial_state) = match restarts_cycle {
             true => (None, SequenceState { last_value: range.first, is_called: false }),
-            false => (counter.map(|counter| counter.last_grant), old_state),
+            false => {
+                (counter.map(|counter| counter.last_grant).filter(|&id| self.counters.is_returnable(id)), old_state)
+            }
         };
         Ok((SequenceGrant { id, previous_id, initial_state, range, lsn: self.state.lsn }, reservation.lsn))
     }
@@ -176,6 +182,7 @@ impl<S, R> LogNode<S, R> {
     pub fn get_sequence_states(&self) -> SequenceStates {
         let sequencer = &self.leadership.as_ref().expect("only a leader confirms reads").sequencer;
         let counters = &sequencer.counters;
+        counters.reported_change_count.set(counters.change_count);
         let get_state = |(&sequence, &logged_state): (&SequenceId, &SequenceState)| {
             let counter = [&sequencer.state, &self.state]
                 .into_iter()

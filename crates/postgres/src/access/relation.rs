@@ -3,7 +3,7 @@
 //! A relation's storage id is its relfilenumber. A table with a primary key that is not deferrable is keyed by it.
 //! Any other table keeps the keys that its rows already have, and gives new rows generated ones.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -31,6 +31,8 @@ pub struct TableLayout {
     /// The positions of the columns that a foreign key can refer to. Changing one takes the strongest row lock.
     pub key_columns: Vec<usize>,
     pub has_user_triggers: bool,
+    /// See `sequence::get_volatile_default_columns`.
+    pub volatile_default_columns: OnceCell<Vec<usize>>,
 }
 
 #[derive(Default)]
@@ -209,6 +211,7 @@ impl TableLayout {
             secondary_indexes,
             key_columns: list_key_columns(table),
             has_user_triggers: ffi::get_triggers(table).iter().any(|trigger| !trigger.tgisinternal),
+            volatile_default_columns: OnceCell::new(),
         }
     }
 

@@ -484,6 +484,9 @@ impl<S: Storage> Transaction<S> {
         if let Reply::Violation { check_index, applied_lsn } = reply {
             return Err(self.report_failed_check(check_index, applied_lsn));
         }
+        if self.has_early_values() {
+            Box::pin(self.check_early_values()).await?;
+        }
         if let Reply::KeyInTransition(lsn) = reply {
             self.pending_checks.clear();
             self.observe_lsn(lsn);

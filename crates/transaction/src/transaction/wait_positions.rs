@@ -29,6 +29,7 @@ impl<S: Storage> Transaction<S> {
     #[inline]
     pub(super) fn detach_wait_positions(&mut self, reply: Result<Reply>) -> Result<Reply> {
         let Ok(Reply::AfterWaits(positions, reply)) = reply else { return reply };
+        positions.iter().filter_map(|position| position.check_number).for_each(|number| self.record_check_wait(number));
         self.wait_positions.get_or_insert_default().extend(positions);
         *reply
     }

@@ -37,6 +37,12 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
     if is_cursor {
         return;
     }
+    if scan::is_plain_insert(root) && !(*(*query).plannedstmt).hasModifyingCTE {
+        if !has_subplans || !scan::has_unstable_subplan((*query).estate) {
+            install_lookahead(root);
+        }
+        return;
+    }
     let can_lock_ahead = ((*(*query).plannedstmt).hasModifyingCTE || get_lock_mode(root).is_some() || is_upsert(root))
         && !scan::has_other_waits(root);
     if !has_subplans {

@@ -12,7 +12,7 @@ use waterline_transaction::{CommandId, MAX_PENDING_CHECK_COUNT, Origin, RowRef, 
 use waterline_types::{ErrorKind, TableId};
 
 use super::layout::{Evaluator, IndexLayout};
-use crate::access::{executor, relation, slot};
+use crate::access::{executor, relation, sequence, slot};
 use crate::ddl;
 use crate::pg::error::{Report, raise_error};
 use crate::pg::ffi::{self, Datums};
@@ -151,7 +151,7 @@ pub unsafe fn raise_deferred_violation(violation: Violation) {
 
 /// Inserts a table row or a unique index entry. A duplicate raises an error now or at the next check.
 #[inline]
-pub unsafe fn insert_unique_key(table: TableId, key: &[u8], row: &[u8], command: CommandId) {
+pub unsafe fn insert_unique_key(table: TableId, key: &[u8], row: &[u8], command: CommandId, is_generated: bool) {
     let mut user = (Oid::INVALID, 0);
     pg_sys::GetUserIdAndSecContext(&mut user.0, &mut user.1);
     if user != INSERTING_USER.get() {
@@ -162,7 +162,12 @@ pub unsafe fn insert_unique_key(table: TableId, key: &[u8], row: &[u8], command:
     let result = transaction::try_with(|transaction| {
         snapshot_lsn.into_iter().for_each(|lsn| transaction.detect_reinserted_keys(lsn));
         block_on(transaction.set_check_wait_policy(ddl::get_wait_policy()))?;
-        block_on(transaction.insert(table, key, row, command))
+        let check_count = transaction.get_check_count();
+        block_on(transaction.insert(table, key, row, command))?;
+        if !is_generated && transaction.get_check_count() > check_count {
+            sequence::require_checks();
+        }
+        Ok(())
     });
     let Err(error) = result else { return };
     if error.kind == ErrorKind::UniqueViolation

@@ -12,8 +12,8 @@ use super::layout::{IndexEntry, IndexKey, IndexKind, IndexLayout};
 use super::{conflicts, violation};
 use crate::access::relation::{self, TableLayout};
 use crate::access::scan::{KeySet, RowReader};
-use crate::access::slot;
 use crate::access::table::{lock_key, lock_key_if_free};
+use crate::access::{sequence, slot};
 use crate::pg::error::raise_error;
 use crate::pg::ffi::Datums;
 use crate::pg::local::BackendLocal;
@@ -186,7 +186,9 @@ pub unsafe extern "C-unwind" fn insert_tuple(
             violation::save_description(index.id, &entry.key, violation::describe_values(index_relation, values));
         }
         transaction::with_active(|transaction| transaction.declare_index_insert(index.id, layout.id, command));
-        violation::insert_unique_key(index.id, &entry.key, &entry.row, command);
+        let is_generated =
+            sequence::is_generated_key(table, &layout, index, |column_index, _| values.get(column_index));
+        violation::insert_unique_key(index.id, &entry.key, &entry.row, command, is_generated);
     } else {
         write_unconstrained_entry(index, &entry, command);
     }

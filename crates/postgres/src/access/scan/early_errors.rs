@@ -3,6 +3,7 @@
 use std::ffi::{CStr, c_char, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+use foldhash::HashSet;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ErrorData, MemoryContext, Node, NodeTag, Oid};
 
@@ -24,6 +25,25 @@ impl PostponedError {
 /// Returns whether `expression` calls a function that is volatile, or whose errors `postpone_error` cannot catch.
 pub unsafe fn needs_row_order(expression: *mut Node) -> bool {
     pg_sys::contain_volatile_functions(expression) || may_run_procedure(expression, std::ptr::null_mut())
+}
+
+/// Like `needs_row_order`, but accepts `postponed_calls`, and functions that return random values.
+pub unsafe fn needs_input_order(expression: *mut Node, postponed_calls: &HashSet<*mut Node>) -> bool {
+    has_ordered_call(expression, std::ptr::from_ref(postponed_calls).cast_mut().cast())
+        || may_run_procedure(expression, std::ptr::null_mut())
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn has_ordered_call(node: *mut Node, postponed_calls: *mut c_void) -> bool {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn is_ordered(function: Oid, _context: *mut c_void) -> bool {
+        pg_sys::func_volatile(function) as u8 == pg_sys::PROVOLATILE_VOLATILE
+            && ![pg_sys::F_GEN_RANDOM_UUID, pg_sys::F_RANDOM_, pg_sys::F_UUIDV4].contains(&function.to_u32())
+    }
+    !node.is_null()
+        && (!(*postponed_calls.cast::<HashSet<*mut Node>>()).contains(&node)
+            && pg_sys::check_functions_in_node(node, Some(is_ordered), std::ptr::null_mut())
+            || pg_sys::expression_tree_walker(node, Some(has_ordered_call), postponed_calls))
 }
 
 #[pg_guard]

@@ -1,5 +1,5 @@
 //! Locks in batches the rows of an UPDATE, DELETE or locking SELECT whose input is more than one scan, and the keys of
-//! INSERT ... ON CONFLICT, by running the statement's input ahead of its changes.
+//! an INSERT, by running the statement's input ahead of its changes.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -15,10 +15,11 @@ use waterline_types::TableId;
 use super::batch_locks::{
     LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_all_or_none, lock_conflict_keys, lock_provisionally,
 };
-use super::early_errors::{PostponedError, needs_row_order, postpone_error};
+use super::early_errors::{PostponedError, needs_input_order, needs_row_order, postpone_error};
+use super::insert_keys::SequenceColumns;
 use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::relation::{self, TableLayout};
-use crate::access::slot;
+use crate::access::{sequence, slot};
 use crate::pg::ffi::{self, Datums};
 use crate::pg::local::BackendLocal;
 use crate::pg::settings;
@@ -33,7 +34,11 @@ enum Purpose {
     Upsert {
         conflict_mode: Option<LockMode>,
     },
+    Insert(SequenceColumns),
 }
+
+/// The calls of `nextval` that do not run ahead with the rest of the input.
+type PostponedCalls = HashSet<*mut pg_sys::Node>;
 
 /// Lives in the query's memory.
 #[repr(C)]
@@ -60,24 +65,35 @@ static LOOKAHEADS: BackendLocal<RefCell<Vec<*mut InputLookahead>>> = BackendLoca
 pub unsafe fn install_input_lookahead(statement: *mut pg_sys::ModifyTableState, mode: Option<LockMode>) {
     let targets = std::slice::from_raw_parts((*statement).resultRelInfo, (*statement).mt_nrels as usize);
     let tables = targets.iter().map(|target| target.ri_RelationDesc);
-    install_lookahead((*statement).ps.lefttree, tables, || match mode {
+    install_lookahead((*statement).ps.lefttree, tables, |postponed_calls| match mode {
         Some(mode) => Some(Purpose::LockRows(RowLocking::Change(mode), targets.first()?.ri_RowIdAttNo)),
+        None if is_plain_insert(statement.cast()) => {
+            SequenceColumns::find(&*statement, postponed_calls).map(Purpose::Insert)
+        }
         None => describe_upsert(statement),
     });
 }
 
-/// Does the same for a node that locks the rows of one table in `mode`.
+pub unsafe fn is_plain_insert(node: *mut PlanState) -> bool {
+    (*node).type_ == NodeTag::T_ModifyTableState && {
+        let plan = &*(*node).plan.cast::<pg_sys::ModifyTable>();
+        plan.operation == pg_sys::CmdType::CMD_INSERT
+            && plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NONE
+    }
+}
+
+/// Like `install_input_lookahead`, for a node that locks the rows of one table in `mode`.
 pub unsafe fn install_lock_lookahead(node: *mut pg_sys::LockRowsState, mode: LockMode) {
     if let Some(mark) = ffi::iter_pointers::<pg_sys::ExecAuxRowMark>((*node).lr_arowMarks).next() {
         let purpose = Purpose::LockRows(RowLocking::Select(mode), (*mark).ctidAttNo);
-        install_lookahead((*node).ps.lefttree, std::iter::once((*(*mark).rowmark).relation), || Some(purpose));
+        install_lookahead((*node).ps.lefttree, std::iter::once((*(*mark).rowmark).relation), |_| Some(purpose));
     }
 }
 
 unsafe fn install_lookahead(
     node: *mut PlanState,
     tables: impl Iterator<Item = pg_sys::Relation> + Clone,
-    get_purpose: impl FnOnce() -> Option<Purpose>,
+    get_purpose: impl FnOnce(&mut PostponedCalls) -> Option<Purpose>,
 ) {
     if (*(*node).plan).plan_rows < 2.0
         || !settings::is_input_lookahead_enabled()
@@ -85,7 +101,12 @@ unsafe fn install_lookahead(
     {
         return;
     }
-    let Some(purpose) = get_purpose().filter(|_| !may_see_changes(node, std::ptr::null_mut())) else { return };
+    let mut postponed_calls = PostponedCalls::default();
+    let Some(purpose) = get_purpose(&mut postponed_calls) else { return };
+    let calls = if postponed_calls.is_empty() { std::ptr::null_mut() } else { &raw mut postponed_calls };
+    if may_see_changes(node, calls.cast()) {
+        return;
+    }
     crate::access::executor::forbid_reuse();
     let context = (*(*node).state).es_query_cxt;
     let lookahead = pg_sys::MemoryContextAllocZero(context, size_of::<InputLookahead>()).cast::<InputLookahead>();
@@ -138,10 +159,14 @@ pub unsafe fn has_unstable_subplan(state: *mut pg_sys::EState) -> bool {
 }
 
 /// A volatile function sees the rows that the statement has already changed. An unlisted kind of node may call one.
+/// `postponed_calls` is null, or the `PostponedCalls` of an INSERT.
 #[pg_guard]
-unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut c_void) -> bool {
+unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, postponed_calls: *mut c_void) -> bool {
     let plan = (*node).plan;
-    let is_volatile = |expression| needs_row_order(expression);
+    let is_volatile = |expression| match postponed_calls.cast::<PostponedCalls>().as_ref() {
+        Some(calls) => needs_input_order(expression, calls),
+        None => needs_row_order(expression),
+    };
     let is_node_volatile = match (*plan).type_ {
         NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin => {
             is_volatile((*plan.cast::<pg_sys::Join>()).joinqual.cast())
@@ -201,7 +226,7 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut
         || is_volatile(key_conditions.cast())
         || is_volatile((*plan).targetlist.cast())
         || is_volatile((*plan).qual.cast())
-        || pg_sys::planstate_tree_walker(node, Some(may_see_changes), std::ptr::null_mut())
+        || pg_sys::planstate_tree_walker(node, Some(may_see_changes), postponed_calls)
 }
 
 #[pg_guard]
@@ -221,8 +246,12 @@ unsafe extern "C-unwind" fn return_next_row(node: *mut PlanState) -> *mut TupleT
     let InputLookahead { tables, purpose, ref slots, returned_count, buffered_count, ref mut window, .. } = *lookahead;
     let slots = &slots[returned_count..buffered_count];
     window.advance(slots.len(), |row_count| purpose.lock_rows(tables, &slots[..row_count]));
+    let slot = slots[0];
     lookahead.returned_count += 1;
-    lookahead.slots[lookahead.returned_count - 1]
+    if let Purpose::Insert(columns) = purpose {
+        columns.fill_row((*node).state, slot);
+    }
+    slot
 }
 
 impl InputLookahead {
@@ -230,6 +259,7 @@ impl InputLookahead {
         self.slots[..self.buffered_count].iter().for_each(|&slot| slot::clear_slot(slot));
         (self.buffered_count, self.returned_count, self.window) = Default::default();
         if self.error.is_none() {
+            let _suspension = matches!(self.purpose, Purpose::Insert(_)).then(sequence::suspend_calls);
             self.error = postpone_error((*(*self.node).state).es_query_cxt, || self.run_input());
         }
     }
@@ -281,6 +311,7 @@ impl Purpose {
                 });
                 identifiers_by_table.is_empty() || locking.lock_rows(&groups.collect::<Vec<_>>())
             }
+            Purpose::Insert(columns) => lock_all_or_none(|| columns.lock_other_keys(tables[0].1, slots)).is_some(),
             Purpose::Upsert { conflict_mode } => {
                 let layout = relation::get_layout(tables[0].1);
                 lock_all_or_none(|| lock_upserted_keys(&layout, &rows.collect::<Vec<_>>(), conflict_mode)).is_some()

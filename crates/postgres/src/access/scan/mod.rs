@@ -5,6 +5,7 @@ mod early_errors;
 mod filters;
 mod index_union;
 mod input_lookahead;
+mod insert_keys;
 mod lookahead;
 mod probes;
 mod reader;
@@ -21,7 +22,9 @@ use waterline_types::{ColumnMask, Direction, KeyRange, Lsn};
 
 pub use self::batch_locks::{RowLocking, lock_if_free, lock_tables_if_free};
 pub use self::index_union::{IndexUnion, add_union_branch};
-pub use self::input_lookahead::{has_unstable_subplan, install_input_lookahead, install_lock_lookahead};
+pub use self::input_lookahead::{
+    has_unstable_subplan, install_input_lookahead, install_lock_lookahead, is_plain_insert,
+};
 use self::lookahead::Lookahead;
 pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};

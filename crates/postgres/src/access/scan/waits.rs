@@ -38,8 +38,7 @@ unsafe extern "C-unwind" fn may_node_wait(node: *mut PlanState, has_locking_node
         NodeTag::T_LockRows => is_second_locking_node(),
         NodeTag::T_ModifyTable => {
             let change = &*plan.cast::<pg_sys::ModifyTable>();
-            let is_plain_insert = change.operation == pg_sys::CmdType::CMD_INSERT
-                && change.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NONE;
+            let is_plain_insert = super::is_plain_insert(node);
             let lists = [
                 change.returningLists,
                 change.withCheckOptionLists,

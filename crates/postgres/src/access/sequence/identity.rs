@@ -119,8 +119,9 @@ pub unsafe fn run_copy(
     pg_sys::ExecCheckPermissions((*parser).p_rtable, (*parser).p_rteperminfos, true);
     let pg_sys::CopyStmt { filename, is_program, attlist, options, .. } = *statement;
     let copy = pg_sys::BeginCopyFrom(parser, table.0, filter, filename, is_program, None, attlist, options);
-    for position in 0..(*(*table.0).rd_att).natts as usize {
-        let default = &mut *waterline_get_copy_defaults(copy).add(position);
+    // PostgreSQL leaves the default of a dropped column uninitialized.
+    for column in get_attributes((*table.0).rd_att).iter().filter(|column| !column.attisdropped) {
+        let default = &mut *waterline_get_copy_defaults(copy).add(column.attnum as usize - 1);
         if !default.is_null() && has_next_value((**default).expr.cast(), null_mut()) {
             *default = pg_sys::ExecInitExpr(replace_next_value((**default).expr.cast(), null_mut()).cast(), null_mut());
         }

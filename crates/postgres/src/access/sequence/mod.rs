@@ -8,13 +8,14 @@
 
 mod added_identity;
 mod identity;
+mod keys;
 mod lock_order;
 mod ordered;
 mod page;
 mod ranges;
 mod unchecked;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 
@@ -27,8 +28,9 @@ use waterline_types::{ErrorKind, Record, SequenceId};
 
 pub use self::added_identity::track_added_identities;
 pub use self::identity::{replace_identity_values, run_copy};
+pub use self::keys::{get_volatile_default_columns, is_generated_key};
 pub use self::lock_order::record_key_share_lock;
-pub use self::ordered::{StatementScope, queue_returns};
+pub use self::ordered::{StatementScope, queue_returns, require_checks};
 pub use self::page::{create_page, invalidate_cluster_state, read_page, refresh_page};
 pub use self::ranges::RangeCache;
 pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
@@ -65,6 +67,7 @@ static SESSION_VALUES: BackendLocal<RefCell<SessionSequences>> =
     BackendLocal::new(RefCell::new(SessionSequences::EMPTY));
 static ORIGINALS: BackendLocal<RefCell<BTreeMap<u32, BuiltinFunction>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
+static ARE_CALLS_SUSPENDED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static mut NEXT_PERMISSION_HOOK: pg_sys::ExecutorCheckPerms_hook_type = None;
 
 pub unsafe fn initialize() {
@@ -149,8 +152,36 @@ unsafe fn get_definition(sequence: pg_sys::Relation) -> (SequenceDefinition, u32
     )
 }
 
+/// Returns false if `sequence` does not exist.
+pub unsafe fn has_cache_of_one(sequence: Oid) -> bool {
+    let tuple = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::SEQRELID as i32, sequence.into());
+    !tuple.is_null() && {
+        let SequenceRow { cache_size, .. } = *get_form(tuple);
+        pg_sys::ReleaseSysCache(tuple);
+        cache_size == 1
+    }
+}
+
+/// Until it is dropped, `nextval` returns null and has no effect.
+pub struct CallSuspension(());
+
+pub fn suspend_calls() -> CallSuspension {
+    ARE_CALLS_SUSPENDED.set(true);
+    CallSuspension(())
+}
+
+impl Drop for CallSuspension {
+    fn drop(&mut self) {
+        ARE_CALLS_SUSPENDED.set(false);
+    }
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
+    if ARE_CALLS_SUSPENDED.get() {
+        (*call).isnull = true;
+        return Datum::null();
+    }
     added_identity::copy_values();
     let (sequence, checks_permissions) = (open_argument(call), !identity::is_identity_call(call));
     let oid = (*sequence.0).rd_id;

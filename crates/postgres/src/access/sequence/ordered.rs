@@ -1,7 +1,8 @@
 //! Takes the values of a sequence with CACHE 1 from the log leader, so that they ascend across the cluster.
 //!
 //! **Invariant.** A value is requested after its statement began, after all earlier locks of its transaction were granted,
-//! and after every commit that the transaction has observed. `take_value` enforces this.
+//! and after every commit that the transaction has observed. `take_value` enforces this. The locks include those of
+//! inserted keys, with the exception in [`super::keys`].
 //!
 //! A statement that calls `nextval` repeatedly requests ranges of doubling size. `HeldRange::is_usable` names the only
 //! case in which a call needs no request. The unused values go back to the leader, which accepts them unless it has
@@ -78,6 +79,8 @@ static RANGES: BackendLocal<RefCell<BTreeMap<SequenceId, HeldRange>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
 /// These are sent with the next request, or when the outermost statement ends.
 static PENDING_RETURNS: BackendLocal<RefCell<Vec<SequenceReturn>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// A key that is not generated may be unchecked.
+static ARE_CHECKS_REQUIRED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 impl HeldRange {
     /// Returns whether the transaction has neither waited for another nor observed one since the grant.
@@ -153,11 +156,16 @@ unsafe fn count_values_rows(plan: *mut pg_sys::Plan) -> Option<u32> {
 #[inline]
 pub(super) unsafe fn take_value(relation: pg_sys::Relation, definition: SequenceDefinition) -> i64 {
     let sequence = super::get_sequence_id(relation);
+    if ARE_CHECKS_REQUIRED.take() {
+        acquire_pending_locks();
+    }
     if let Some(range) = RANGES.borrow_mut().get_mut(&sequence)
         && range.used_count < range.grant.range.count
         && range.is_usable()
     {
         range.used_count += 1;
+        let last_value = range.get_value(range.grant.range.count - 1);
+        transaction::with_active(|transaction| transaction.record_sequence_value(sequence, last_value));
         return range.get_value(range.used_count - 1);
     }
     match request_range(sequence, definition) {
@@ -168,13 +176,34 @@ pub(super) unsafe fn take_value(relation: pg_sys::Relation, definition: Sequence
     }
 }
 
-/// Returns the first value of the new range.
-unsafe fn request_range(sequence: SequenceId, definition: SequenceDefinition) -> Result<i64> {
-    let continues_run = RANGES.borrow().get(&sequence).is_some_and(|range| range.is_usable());
+/// Makes the pending duplicate checks precede the next value.
+pub fn require_checks() {
+    ARE_CHECKS_REQUIRED.set(true);
+}
+
+pub(super) fn has_ranges() -> bool {
+    !RANGES.borrow().is_empty()
+}
+
+/// Returns whether `value` is in the used part of a range.
+pub(super) fn is_recent_value(value: i64) -> bool {
+    RANGES.borrow().values().any(|range| {
+        let (first, last) = (range.get_value(0), range.get_value(range.used_count - 1));
+        (first.min(last)..=first.max(last)).contains(&value)
+    })
+}
+
+fn acquire_pending_locks() {
     speculation::check_not_discarded();
     if transaction::with_active(|storage| storage.has_deferred_locks() || storage.has_pending_checks()) == Some(true) {
         transaction::with(|storage| block_on(storage.acquire_pending_locks()));
     }
+}
+
+/// Returns the first value of the new range.
+unsafe fn request_range(sequence: SequenceId, definition: SequenceDefinition) -> Result<i64> {
+    let continues_run = RANGES.borrow().get(&sequence).is_some_and(|range| range.is_usable());
+    acquire_pending_locks();
     // A failed attempt could not return its earlier values once the cycle has restarted.
     if definition.is_cyclic && speculation::has_sequence_grant(sequence) {
         prepare_side_effect(SideEffect::Unrepeatable);
@@ -212,6 +241,9 @@ unsafe fn request_range(sequence: SequenceId, definition: SequenceDefinition) ->
 }
 
 fn call_leader(request: Option<SequenceRequest>) -> Result<Option<SequenceGrant>> {
+    transaction::with_active(|transaction| {
+        PENDING_RETURNS.borrow().iter().for_each(|unused| transaction.record_sequence_return(unused))
+    });
     // SAFETY: only a backend's main thread takes and returns values.
     unsafe {
         store::try_run_separately(|storage| block_on(storage.take_sequence_values(PENDING_RETURNS.take(), request)))

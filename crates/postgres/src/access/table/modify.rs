@@ -19,6 +19,7 @@ use super::moves::{self, Destination};
 use super::{fetch, increments, is_new_storage, row_id};
 use crate::access::index::{self, IndexKind, IndexLayout};
 use crate::access::relation::{self, TableLayout};
+use crate::access::sequence;
 use crate::access::slot::{self, Xmax};
 use crate::pg::ffi::{self, Datums};
 use crate::pg::local::BackendLocal;
@@ -115,7 +116,7 @@ unsafe fn identify_written_row(
 }
 
 #[inline]
-unsafe fn insert_keyed_row(layout: &TableLayout, key: &[u8], row: &[u8], command: CommandId) {
+unsafe fn insert_keyed_row(layout: &TableLayout, key: &[u8], row: &[u8], command: CommandId, is_generated: bool) {
     if HAS_DELETED_ROWS.get() && lock::has_own_write_since(layout.id, key, 0) && !is_new_storage(layout.id) {
         moves::record_reinsertion(layout.id, key, command);
     }
@@ -123,7 +124,13 @@ unsafe fn insert_keyed_row(layout: &TableLayout, key: &[u8], row: &[u8], command
         transaction.declare_index_insert(layout.id, layout.id, command);
         Ok(())
     });
-    index::insert_unique_key(layout.id, key, row, command);
+    index::insert_unique_key(layout.id, key, row, command, is_generated);
+}
+
+#[inline]
+unsafe fn has_generated_key(table: Relation, layout: &TableLayout, slot: *mut TupleTableSlot) -> bool {
+    let get_value = |_, position| Datums::from_slot(slot).get(position);
+    layout.primary_key.as_ref().is_some_and(|index| sequence::is_generated_key(table, layout, index, get_value))
 }
 
 /// Inserts a row into a table that has no primary key, and returns the key that it got.
@@ -142,7 +149,7 @@ unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: 
         with_encoded_row(&layout, slot, |key, row| {
             let generated_key;
             let key = if let Some(key) = key {
-                insert_keyed_row(&layout, key, row, command);
+                insert_keyed_row(&layout, key, row, command, has_generated_key(table, &layout, slot));
                 key
             } else {
                 generated_key = insert_unkeyed_row(&layout, row, command);
@@ -302,7 +309,7 @@ pub unsafe extern "C-unwind" fn update_row(
     if let Some(new_key) = &new_key {
         replace_version(&old, None, command);
         original_key = moves::record_removal(&old, Destination::Key(new_key.clone()), command);
-        insert_keyed_row(&layout, new_key, &row, command);
+        insert_keyed_row(&layout, new_key, &row, command, has_generated_key(table, &layout, slot));
     } else {
         replace_version(&old, Some(&row), command);
     }

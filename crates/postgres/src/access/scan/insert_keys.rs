@@ -1,0 +1,155 @@
+//! Locks the unique keys of a multi-row INSERT in batches, before its rows take their values from a sequence with CACHE 1.
+//! Each such value would otherwise wait for the duplicate check of the previous row.
+//!
+//! **Invariant.** A row takes its sequence values only after the earlier rows were inserted. While the input runs ahead,
+//! `nextval` returns null, and `SequenceColumns::fill_row` evaluates its columns again when the executor asks for the row.
+
+use std::ffi::c_void;
+
+use foldhash::HashSet;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Node, NodeTag, TupleTableSlot};
+use waterline_transaction::LockMode;
+
+use super::batch_locks::lock_provisionally;
+use super::early_errors::{needs_row_order, postpone_error};
+use super::waits::may_expression_wait;
+use crate::access::index::{IndexKind, IndexLayout};
+use crate::access::relation::{self, TableLayout};
+use crate::access::sequence;
+use crate::pg::ffi;
+use crate::transaction;
+
+/// The input columns that call `nextval`, by position. Lives in the query's memory.
+#[derive(Clone, Copy)]
+pub struct SequenceColumns(&'static [(usize, *mut pg_sys::ExprState)]);
+
+/// Adds the calls of `nextval` in `node` to the `Vec` at `calls`. Returns true if `node` could not be evaluated again later, or
+/// could fail for a null.
+#[pg_guard]
+unsafe extern "C-unwind" fn collect_calls(node: *mut Node, calls: *mut c_void) -> bool {
+    use NodeTag::{T_CoerceViaIO, T_Const, T_FuncExpr, T_List, T_OpExpr, T_RelabelType};
+    if pgrx::is_a(node, T_FuncExpr) && (*node.cast::<pg_sys::FuncExpr>()).funcid.to_u32() == pg_sys::F_NEXTVAL {
+        (*calls.cast::<Vec<*mut Node>>()).push(node);
+    }
+    !node.is_null()
+        && (!matches!((*node).type_, T_CoerceViaIO | T_Const | T_FuncExpr | T_List | T_OpExpr | T_RelabelType)
+            || pg_sys::expression_tree_walker(node, Some(collect_calls), calls))
+}
+
+/// Returns the only call of `nextval` in `expression`, if the rest consists of constants and strict functions.
+unsafe fn find_sequence_call(expression: *mut Node) -> Option<*mut Node> {
+    let mut calls = Vec::<*mut Node>::new();
+    (!collect_calls(expression, (&raw mut calls).cast())).then_some(())?;
+    let &[call] = &calls[..] else { return None };
+    let argument = ffi::iter_pointers::<pg_sys::Const>((*call.cast::<pg_sys::FuncExpr>()).args).next()?;
+    let is_ordered = pgrx::is_a(argument.cast(), NodeTag::T_Const)
+        && sequence::has_cache_of_one(((*argument).constvalue.value() as u32).into());
+    (is_ordered && !pg_sys::contain_nonstrict_functions(expression)).then_some(call)
+}
+
+/// Returns the expression of an output column of `plan`, or that of each row if the column comes from a VALUES list.
+unsafe fn list_expressions(plan: *mut pg_sys::Plan, output: *mut Node) -> Vec<*mut Node> {
+    if (*plan).type_ != NodeTag::T_ValuesScan || !(*plan).qual.is_null() || !pgrx::is_a(output, NodeTag::T_Var) {
+        return vec![output];
+    }
+    let Ok(index) = usize::try_from((*output.cast::<pg_sys::Var>()).varattno - 1) else { return vec![output] };
+    let rows = ffi::iter_pointers::<pg_sys::List>((*plan.cast::<pg_sys::ValuesScan>()).values_lists);
+    rows.map(|row| (*(*row).elements.add(index)).ptr_value.cast()).collect()
+}
+
+/// Iterates over the indexes whose keys are checked at once, and depend on none of `positions`.
+fn iter_independent_indexes<'a>(
+    layout: &'a TableLayout,
+    positions: &[usize],
+) -> impl Iterator<Item = &'a IndexLayout> + Clone {
+    let indexes = layout.primary_key.iter().chain(&layout.secondary_indexes).map(|index| &**index);
+    indexes.filter(|index| {
+        matches!(index.kind, IndexKind::RowKey | IndexKind::Unique)
+            && index.referenced_columns.as_ref().is_some_and(|all| !all.iter().any(|each| positions.contains(each)))
+    })
+}
+
+unsafe fn can_compute_early(index: &IndexLayout) -> bool {
+    let index = relation::open_relation(index.oid);
+    !needs_row_order(pg_sys::RelationGetIndexExpressions(index.as_ptr()).cast())
+        && !needs_row_order(pg_sys::RelationGetIndexPredicate(index.as_ptr()).cast())
+}
+
+impl SequenceColumns {
+    /// Returns `None` unless `statement` has such columns, and a unique key without them. Adds their calls to `postponed_calls`.
+    pub unsafe fn find(statement: &pg_sys::ModifyTableState, postponed_calls: &mut HashSet<*mut Node>) -> Option<Self> {
+        let (plan, input) = (&*statement.ps.plan.cast::<pg_sys::ModifyTable>(), (*statement.ps.lefttree).plan);
+        let is_used_once = |output: *mut Node| {
+            let flags = pg_sys::PVC_RECURSE_AGGREGATES | pg_sys::PVC_RECURSE_WINDOWFUNCS;
+            let columns = ffi::iter_pointers(pg_sys::pull_var_clause((*input).targetlist.cast(), flags as i32));
+            columns.filter(|&column| pg_sys::equal(column, output.cast())).count() <= 1
+        };
+        let mut columns = Vec::new();
+        for (position, entry) in ffi::iter_pointers::<pg_sys::TargetEntry>((*input).targetlist).enumerate() {
+            let expressions = list_expressions(input, (*entry).expr.cast());
+            let calls: Option<Vec<_>> = expressions.iter().map(|&expression| find_sequence_call(expression)).collect();
+            if let Some(calls) = calls
+                && expressions.iter().all(|expression| pg_sys::equal(expression.cast(), expressions[0].cast()))
+                && is_used_once((*entry).expr.cast())
+            {
+                postponed_calls.extend(calls);
+                columns.push((position, expressions[0]));
+            }
+        }
+        let positions = Vec::from_iter(columns.iter().map(|&(position, _)| position));
+        positions.first()?;
+        let target = &*statement.resultRelInfo;
+        let layout = relation::get_layout(target.ri_RelationDesc);
+        let mut indexes = iter_independent_indexes(&layout, &positions);
+        let default_columns = sequence::get_volatile_default_columns(target.ri_RelationDesc, &layout);
+        let can_lock_ahead =
+            iter_independent_indexes(&layout, &[&positions, default_columns].concat()).next().is_some()
+                && indexes.all(|index| !index.is_computed || can_compute_early(index))
+                && !target.ri_TrigDesc.as_ref().is_some_and(|triggers| triggers.trig_insert_before_row)
+                && ![plan.returningLists, plan.withCheckOptionLists]
+                    .into_iter()
+                    .any(|list| may_expression_wait(list.cast(), std::ptr::null_mut()));
+        let _switch = ffi::ContextSwitch::new((*statement.ps.state).es_query_cxt);
+        let compile_column = |(position, expression): (usize, *mut Node)| {
+            (position, pg_sys::ExecInitExpr(expression.cast(), std::ptr::null_mut()))
+        };
+        can_lock_ahead.then(|| Self(ffi::copy_slice(&Vec::from_iter(columns.into_iter().map(compile_column)))))
+    }
+
+    /// `slot` must be virtual. Its new values last until the executor asks for the next row.
+    pub unsafe fn fill_row(self, state: *mut pg_sys::EState, slot: *mut TupleTableSlot) {
+        let context = pg_sys::MakePerTupleExprContext(state);
+        let _switch = ffi::ContextSwitch::new((*context).ecxt_per_tuple_memory);
+        for &(position, expression) in self.0 {
+            let evaluate = (*expression).evalfunc.expect("a compiled expression can be evaluated");
+            let null_flag = (*slot).tts_isnull.add(position);
+            *(*slot).tts_values.add(position) = ffi::call_guarded!(evaluate(expression, context, null_flag));
+        }
+    }
+
+    /// Locks the keys of the rows in `slots` that lack these columns. Returns `None` if another transaction holds one.
+    pub unsafe fn lock_other_keys(self, table: pg_sys::Relation, slots: &[*mut TupleTableSlot]) -> Option<()> {
+        let layout = relation::get_layout(table);
+        let positions = Vec::from_iter(self.0.iter().map(|&(position, _)| position));
+        let mut indexes = iter_independent_indexes(&layout, &positions);
+        transaction::with_active(|transaction| transaction.reserve_cached_locks(slots.len() * indexes.clone().count()));
+        indexes.try_for_each(|index| {
+            let mut keys = Vec::new();
+            // The insert of the row that fails raises the error again.
+            ffi::with_temporary_context(|| {
+                postpone_error(pg_sys::CurrentMemoryContext, || {
+                    for key in slots.iter().filter_map(|&slot| index.compute_key(slot)) {
+                        keys.extend(key.is_constrained.then(|| key.values.to_bytes()));
+                    }
+                })
+            });
+            lock_provisionally(
+                if index.kind == IndexKind::RowKey { layout.id } else { index.id },
+                &keys,
+                LockMode::InsertOrDelete,
+            )
+            .map(drop)
+        })
+    }
+}
