@@ -1,7 +1,7 @@
-# Independent test of wait epochs and provisional locks (open)
+# Independent test of wait epochs and provisional locks
 
 A model that did not write [wait epochs](../decisions/wait-epochs.md) read them, and ran 55 interleavings on stock PostgreSQL 18 and on a development build of 5f0a425.
-Cases with one waiter ran with the holder on the same node and on another. The machine was busy. The causes come from reading; no fix was built, and no earlier commit was run.
+Cases with one waiter ran with the holder on the same node and on another. The machine was busy. The causes come from reading; no earlier commit was run.
 
 ## Findings
 
@@ -21,6 +21,24 @@ Only the first stores a state that never existed. The other results with 11 equa
 
 Two variants have no test of their own. REFRESH behind a reader of the materialized view gives 11 if that reader is on the same node, and 10 otherwise.
 The holder of a table lock can insert a key that the waiting function has already inserted, and the function then gets 23505.
+
+## Fixes
+
+| Findings | Cause | Fix | Cost |
+|---|---|---|---|
+| `utility_query_`, `deferred_trigger_` and `folded_function_reads_after_wait` | `SnapshotScope` listed the code that has a snapshot, and missed three cases. | It is deleted. The reporter reads `PGPROC.xmin`, which PostgreSQL sets for any snapshot. REFRESH, ALTER TABLE and ALTER DOMAIN take a position first, because they also wait on other nodes. | A wait during parsing also shows up to 0.1 s late. One position for each of those statements. |
+| `create_table_as_mixes_snapshots` | The newest position went to every snapshot but one kind. | It goes only to `GetLatestSnapshot` and to snapshots without MVCC, which is what validating DDL uses. | None |
+| `insert_check_follows_table_wait`, `rerun_restarts_lock_timeout` | A sleeping backend could only be canceled. | The reporter interrupts it, and it validates and checks inside the wait (`pg/interrupt_hook.rs`). The SIGINT is deleted. | None for a wait under 0.1 s. A failed validation still runs the batch again, with a new `lock_timeout`. |
+| `queued_function_takes_late_snapshot` | The position went to one epoch. | It goes to every epoch before the attempt's first lock or write. The wait shows as `Lock` once it has the position. | After a stall, each queued call that reads before its lock runs once without speculating. |
+
+Rejected without building:
+
+- **Checking inserts before each nested statement** costs a function one round trip for each insert. Doing so only while a strong lock exists misses a lock that follows the insert.
+- **Running the checks in a signal handler.** `ProcSleep` calls `CHECK_FOR_INTERRUPTS`, where a memory context's reset callback gives a synchronous call that may raise an error.
+- **The queue's position for statements after an earlier lock.** The batch gives up that lock in the queue, so those statements would miss the commits of its holders meanwhile.
+  Such a batch does not show as `Lock`, and equals one that was delayed before its first lock. Giving it a backend at each stall would start hundreds of backends during a failover.
+
+The queue's test counted `WaterlineGateway` as a wait for the row, although that also covers a batch that has not begun. It now waits for 20 `Lock` waits, as on PostgreSQL.
 
 ## What held
 

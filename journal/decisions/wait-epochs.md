@@ -43,7 +43,7 @@ statements are planned under their caller's older snapshot, and would lose the i
 - No request for an uncontended lock or insert: `tests/transactions/test_request_counts.py` is unchanged. A statement with a user's function no longer requests a position that it does not use.
 - A listed row wait costs the gateway one request for a position, and a share of one listing each 50 ms.
 - A held advisory lock costs a position, and one more lock request if its holder is on another node. `pg_sleep` and DDL inside a function cost a position.
-- A table lock's wait inside a statement shows up to 0.1 s later, or 0.3 s in a speculation, whose `lock_timeout` also starts again.
+- A table lock's wait shows up to 0.1 s later, or 0.3 s in a speculation. [The review's fixes](../bugs/wait_epochs_review.md#fixes) extended this to waits during parsing.
 
 ## Barriers
 

@@ -135,6 +135,8 @@ pub enum SessionState {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Activity {
     pub state: SessionState,
+    /// The batch waits in the queue of a row, and its snapshots have a position from before this was set.
+    pub is_waiting_for_row: bool,
     pub state_change_time: i64,
     pub transaction_start_time: Option<i64>,
     pub query_start_time: Option<i64>,

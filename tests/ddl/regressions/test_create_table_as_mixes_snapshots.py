@@ -1,7 +1,5 @@
 """CREATE TABLE AS must read all tables at one snapshot, also a table that its query locks against writers."""
 
-import pytest
-
 from harness import Cluster
 from harness.blocked_statement import run_behind_lock
 from harness.price_change import PRICE
@@ -26,12 +24,6 @@ def test_plain_query_control(shared_cluster: Cluster) -> None:
     check_snapshot(shared_cluster.get_postgres_url(), QUERY)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="wrong answer: If a function in the query of CREATE TABLE AS locks a table in SHARE mode, the query reads "
-    "that table at a newer snapshot than the others, and can store a part of another transaction's changes.",
-)
 def test_tables_are_read_at_one_snapshot(shared_cluster: Cluster) -> None:
     check_snapshot(shared_cluster.get_postgres_url())
 

@@ -1,7 +1,5 @@
 """An expression in a deferred trigger must keep its snapshot across a wait for a table lock."""
 
-import pytest
-
 from harness import Cluster
 from harness.blocked_statement import run_behind_lock
 from harness.stock_postgres import run_stock_postgres
@@ -31,12 +29,6 @@ def test_immediate_trigger_control(shared_cluster: Cluster) -> None:
     check_snapshot(shared_cluster.get_postgres_url(), "IMMEDIATE")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="wrong answer: In a deferred trigger at COMMIT, a PL/pgSQL expression that waits for a table lock and "
-    "then calls a stable function sees the commits during that wait.",
-)
 def test_expression_keeps_its_snapshot(shared_cluster: Cluster) -> None:
     check_snapshot(shared_cluster.get_postgres_url())
 

@@ -1,7 +1,5 @@
 """A function that the planner evaluates must keep the planner's snapshot across a wait for a table lock."""
 
-import pytest
-
 from harness import Cluster
 from harness.blocked_statement import run_behind_lock
 from harness.stock_postgres import run_stock_postgres
@@ -21,12 +19,6 @@ def check_snapshot(url: str) -> None:
     assert amount == b"10"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="other: A function that is declared IMMUTABLE but reads a table, and waits for its lock during planning, "
-    "sees the commits during that wait.",
-)
 def test_function_keeps_its_snapshot(shared_cluster: Cluster) -> None:
     check_snapshot(shared_cluster.get_postgres_url())
 

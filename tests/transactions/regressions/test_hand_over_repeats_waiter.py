@@ -70,7 +70,8 @@ def test_long_wait_keeps_other_waiters_in_the_gateway(shared_cluster: Cluster) -
         futures = [waiter.start("UPDATE totals SET credit = abs(credit) + 1 WHERE id = 1") for waiter in waiters]
 
         def count_blocked_waiters() -> int:
-            return sum(waiter.is_blocked() for waiter in waiters)
+            """Omits the waiters in the gateway, whose event is `tuple`."""
+            return len(shared_cluster.query("SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'"))
 
         wait_until(lambda: count_blocked_waiters() >= MAX_REQUESTS_PER_ROW, "the lock waits")
         holder.run_checked("SELECT pg_sleep(0.5)")

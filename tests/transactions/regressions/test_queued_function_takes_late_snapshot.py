@@ -11,37 +11,41 @@ from harness.blocked_statement import LOCK_WAITERS_SQL, RESET_SQL
 from harness.pending_queries import receive_outcome
 from harness.stock_postgres import run_stock_postgres
 
-FUNCTION_SQL = """CREATE FUNCTION charge_price(OUT price int) LANGUAGE plpgsql AS $$ BEGIN
-    UPDATE charges SET amount = get_stable_price() WHERE id = 1 RETURNING amount INTO price; END $$"""
-ALL_WAITERS_SQL = f"{LOCK_WAITERS_SQL} OR wait_event = 'WaterlineGateway'"
+CHARGE_SQL = "UPDATE charges SET amount = get_stable_price() WHERE id = 1 RETURNING amount INTO price"
+INCREMENT_SQL = "UPDATE charges SET amount = amount + 1 WHERE id = 1 RETURNING amount INTO new_amount"
+# The body of a function, and its result.
+CASES = {
+    "read_in_update": (CHARGE_SQL, b"10"),
+    "read_before_update": (f"price = get_volatile_price(); {INCREMENT_SQL}", b"10"),
+    "read_after_update": (f"{INCREMENT_SQL}; price = get_stable_price()", b"11"),
+    "reads_around_update": (f"price = get_stable_price(); {INCREMENT_SQL}; price = price + get_stable_price()", b"21"),
+}
 CLIENT_COUNT = 20
 
 
-def check_prices(url: str) -> None:
+def check_prices(url: str, case_name: str) -> None:
+    body, expected_price = CASES[case_name]
+    function_sql = f"""CREATE FUNCTION charge_price(OUT price int) LANGUAGE plpgsql AS $$
+        DECLARE new_amount int; BEGIN {body}; END $$"""
     with ExitStack() as stack, psycopg.connect(url, autocommit=True) as holder:
-        holder.execute(f"{RESET_SQL}; {FUNCTION_SQL}".encode())
+        holder.execute(f"{RESET_SQL}; {function_sql}".encode())
         observer = stack.enter_context(psycopg.connect(url, autocommit=True))
         waiters = [stack.enter_context(psycopg.connect(url, autocommit=True)).pgconn for _ in range(CLIENT_COUNT)]
         with holder.transaction():
             holder.execute("UPDATE charges SET amount = 1 WHERE id = 1")
             for waiter in waiters:
                 waiter.send_query(b"SELECT charge_price()")
-            wait_until(lambda: observer.execute(LOCK_WAITERS_SQL).rowcount, "a listed lock wait")
-            wait_until(lambda: observer.execute(ALL_WAITERS_SQL).rowcount == CLIENT_COUNT, "the waits of all clients")
+            wait_until(lambda: observer.execute(LOCK_WAITERS_SQL).rowcount == CLIENT_COUNT, "the waits of all clients")
             holder.execute("UPDATE prices SET amount = 11")
-        assert Counter(map(receive_outcome, waiters)) == {b"10": CLIENT_COUNT}
+        assert Counter(map(receive_outcome, waiters)) == {expected_price: CLIENT_COUNT}
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="wrong answer: If more than 8 calls of a volatile function wait for one row, the later ones run again from "
-    "the start, so the statements up to that wait see the commits during it.",
-)
-def test_more_waiters_than_row_tickets(shared_cluster: Cluster) -> None:
-    check_prices(shared_cluster.get_postgres_url())
+@pytest.mark.parametrize("case_name", CASES)
+def test_more_waiters_than_row_tickets(shared_cluster: Cluster, case_name: str) -> None:
+    check_prices(shared_cluster.get_postgres_url(), case_name)
 
 
 def test_stock_postgres_control() -> None:
     with run_stock_postgres() as url:
-        check_prices(url)
+        for case_name in CASES:
+            check_prices(url, case_name)

@@ -194,6 +194,11 @@ impl Session {
         };
     }
 
+    /// See [`Activity::is_waiting_for_row`].
+    pub fn set_row_wait(&self, is_waiting_for_row: bool) {
+        self.activity.lock().0.is_waiting_for_row = is_waiting_for_row;
+    }
+
     #[inline]
     pub fn set_backend(&self, pid: Option<i32>) {
         self.backend_pid.store(pid.unwrap_or(0), Ordering::Release);

@@ -29,6 +29,15 @@ fn get_single_lock(locks: &LockRequest) -> Option<RowLock> {
     Some((target.table, target.key.clone(), std::mem::discriminant(&target.mode)))
 }
 
+fn is_first_lock(request: &Request) -> bool {
+    let locks = match request {
+        Request::Lock(locks) => locks,
+        Request::LockInSpeculation(validation, locks) if validation.locks.is_empty() => locks,
+        _ => return false,
+    };
+    locks.request_number == 1 && locks.checks.is_empty()
+}
+
 /// Returns the reply that makes a backend discard its speculation.
 fn build_discard_error() -> Error {
     error!(SerializationFailure, "the batch will wait for the row without a backend")
@@ -57,6 +66,7 @@ impl Exchange<'_> {
         let ticket = lock.map(|lock| self.take_row_ticket(lock));
         if ticket.as_ref().is_some_and(Ticket::is_queued) && self.execution.contended_lock.is_none() {
             self.execution.row_ticket = ticket;
+            self.execution.is_first_lock_queued = is_first_lock(&request);
             return Err(build_discard_error());
         }
         let reply = self.backend.link.execute_request(self.channel, request).await?;

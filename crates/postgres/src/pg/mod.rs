@@ -5,5 +5,6 @@ pub mod codec;
 pub mod error;
 pub mod ffi;
 pub mod huge_pages;
+pub mod interrupt_hook;
 pub mod local;
 pub mod settings;

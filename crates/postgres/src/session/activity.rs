@@ -175,6 +175,7 @@ unsafe fn build_detached_row(session: &SessionInfo, is_visible: bool) -> Row {
         return row;
     }
     let (state, wait_event_type, wait_event) = match activity.state {
+        SessionState::Active if activity.is_waiting_for_row => ("active", "Lock", "tuple"),
         SessionState::Active => ("active", "Extension", "WaterlineGateway"),
         SessionState::Idle => ("idle", "Client", "ClientRead"),
         SessionState::IdleInTransaction => ("idle in transaction", "Client", "ClientRead"),

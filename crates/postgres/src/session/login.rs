@@ -154,4 +154,7 @@ unsafe extern "C-unwind" fn finish_startup(event: pg_sys::XactEvent::Type, argum
         assert_eq!(pg_sys::GetSessionUserId(), role_oid, "the session user is the authenticated one");
         set_session_user_name(&role_name);
     }
+    if !crate::ddl::is_peer_session() {
+        crate::transaction::waits::table_waits::register_client_backend();
+    }
 }

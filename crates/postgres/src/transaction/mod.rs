@@ -96,14 +96,14 @@ pub fn connect() -> Result<StorageTransaction> {
 /// Every operation that may insert, wait or change the mode runs through this function, which keeps the wait epochs current.
 #[inline]
 fn run_operation<T>(transaction: &mut StorageTransaction, operation: impl FnOnce(&mut StorageTransaction) -> T) -> T {
-    let (check_count, was_speculating) = (transaction.get_check_count(), transaction.is_speculating());
+    let (check_count, had_deferred_work) = (transaction.get_check_count(), transaction.has_deferred_work());
     let result = operation(transaction);
     (check_count..transaction.get_check_count()).for_each(epochs::record_check);
     if let Some(positions) = transaction.take_wait_positions() {
         positions.into_iter().for_each(epochs::record_storage_wait);
     }
-    if transaction.is_speculating() != was_speculating {
-        table_waits::set_speculating(!was_speculating);
+    if transaction.has_deferred_work() != had_deferred_work {
+        table_waits::set_deferred_work(!had_deferred_work);
     }
     result
 }

@@ -333,7 +333,7 @@ pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
         return;
     }
     epochs::locate_static_snapshots();
-    let epoch = get_statement_epoch(snapshot).inspect(|&epoch| queue_waits::begin_statement(epoch));
+    let epoch = get_statement_epoch(snapshot).inspect(|_| queue_waits::begin_statement());
     if epoch.is_none() || is_cursor {
         get_snapshot_lsn(snapshot);
     }
@@ -355,9 +355,8 @@ pub unsafe fn resolve(snapshot: pg_sys::Snapshot) -> Snapshot {
 /// DDL that validates or copies rows must see every commit, so it first stops the table's writers on all nodes.
 pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) -> Snapshot {
     let snapshot = if snapshot.is_null() { &raw mut pg_sys::SnapshotSelfData } else { snapshot };
-    // The query of REFRESH or CREATE TABLE AS keeps the transaction's snapshot.
-    let is_transaction_snapshot = || is_mvcc(snapshot) && get_statement_epoch(snapshot).is_none();
-    if ddl::fence_writers(table) && !is_transaction_snapshot() {
+    // Such DDL uses `GetLatestSnapshot` or no MVCC snapshot. A query inside DDL, as in CREATE TABLE AS, keeps its snapshot.
+    if ddl::fence_writers(table) && (!is_mvcc(snapshot) || epochs::is_latest(snapshot)) {
         let lsn = fetch_newest_lsn();
         return Snapshot { lsn, ..resolve(snapshot) };
     }

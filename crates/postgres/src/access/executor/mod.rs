@@ -27,7 +27,7 @@ use crate::pg::settings::ReadLsnScope;
 use crate::session::pool;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
 use crate::transaction::catalog::local_snapshots;
-use crate::transaction::waits::table_waits::{self, SnapshotScope};
+use crate::transaction::waits::table_waits;
 use crate::transaction::{self, handle, parallel, snapshot, speculation};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -115,19 +115,13 @@ struct StatementScope {
     outer_kind: StatementKind,
     outer_depth: u32,
     _locked_row: table::LockedRowScope,
-    _snapshot: Option<SnapshotScope>,
 }
 
 impl StatementScope {
     unsafe fn enter(kind: StatementKind) -> Self {
         sequence::invalidate_cluster_state();
         let outer_depth = QUERY_DEPTH.replace(QUERY_DEPTH.get() + u32::from(kind != StatementKind::Utility));
-        Self {
-            outer_kind: STATEMENT_KIND.replace(kind),
-            outer_depth,
-            _locked_row: table::LockedRowScope::enter(),
-            _snapshot: (kind != StatementKind::Utility).then(|| SnapshotScope::enter()),
-        }
+        Self { outer_kind: STATEMENT_KIND.replace(kind), outer_depth, _locked_row: table::LockedRowScope::enter() }
     }
 }
 
@@ -255,18 +249,23 @@ unsafe extern "C-unwind" fn finish_query(query: *mut QueryDesc) {
     });
 }
 
-/// Returns a scope if `statement` reads at a snapshot from before its table locks. DDL reads after its locks instead, but it
-/// also waits on other nodes, where the snapshots of the enclosing statements would get no position.
-unsafe fn prepare_utility_waits(statement: *mut pg_sys::Node) -> Option<SnapshotScope> {
-    use pg_sys::NodeTag::{T_CallStmt, T_CopyStmt, T_DoStmt, T_ExecuteStmt, T_LockStmt, T_TruncateStmt};
+/// DDL also waits on other nodes, where no snapshot would get a position. So those that may read afterwards get one first: the
+/// snapshots of enclosing statements, and that of `statement` if it runs a query or a user's expression.
+unsafe fn prepare_utility_waits(statement: *mut pg_sys::Node, context: pg_sys::ProcessUtilityContext::Type) {
+    use pg_sys::NodeTag::{T_AlterDomainStmt, T_AlterTableStmt, T_LockStmt, T_RefreshMatViewStmt, T_TruncateStmt};
+    use pg_sys::ProcessUtilityContext::{PROCESS_UTILITY_SUBCOMMAND, PROCESS_UTILITY_TOPLEVEL};
     let tag = (*statement).type_;
-    if table_waits::has_snapshots()
-        && (matches!(tag, T_LockStmt | T_TruncateStmt)
-            || pg_sys::GetCommandLogLevel(statement) == pg_sys::LogStmtLevel::LOGSTMT_DDL)
-    {
+    let may_read_after_wait = match context {
+        PROCESS_UTILITY_TOPLEVEL => matches!(tag, T_AlterDomainStmt | T_AlterTableStmt | T_RefreshMatViewStmt),
+        PROCESS_UTILITY_SUBCOMMAND => false,
+        _ => {
+            matches!(tag, T_LockStmt | T_TruncateStmt)
+                || pg_sys::GetCommandLogLevel(statement) == pg_sys::LogStmtLevel::LOGSTMT_DDL
+        }
+    };
+    if may_read_after_wait && table_waits::is_client_backend() {
         prepare_wait();
     }
-    matches!(tag, T_CallStmt | T_CopyStmt | T_DoStmt | T_ExecuteStmt).then(|| SnapshotScope::enter())
 }
 
 #[pg_guard]
@@ -319,7 +318,7 @@ unsafe extern "C-unwind" fn run_utility(
     if pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {
         snapshot::register_query(pg_sys::GetActiveSnapshot(), false);
     }
-    let _snapshot = prepare_utility_waits((*statement).utilityStmt);
+    prepare_utility_waits((*statement).utilityStmt, context);
     let _suspension = past_position::suspend_for_validation((*statement).utilityStmt);
     run_statement_step(StatementKind::Utility, std::ptr::null(), || {
         if !sequence::run_copy(statement, text, environment, completion) {

@@ -29,13 +29,12 @@ use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::session::pool::{self, output};
 use crate::transaction::catalog::progress;
-use crate::transaction::waits::table_waits;
+use crate::transaction::waits::queue_waits;
 use crate::transaction::{self, snapshot};
 
 /// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
 const MAX_CHANGED_ROWS: f64 = 16.0;
 const SERIALIZATION_FAILURE: &[u8] = b"40001";
-const QUERY_CANCELED: &[u8] = b"57014";
 const LOCK_NOT_AVAILABLE: &[u8] = b"55P03";
 /// The C function that reports the errors of PL/pgSQL's RAISE.
 pub const RAISE_ROUTINE: &[u8] = b"exec_stmt_raise";
@@ -172,6 +171,7 @@ pub fn check_not_discarded() {
 /// Makes sure that the batch will not run again, or raises the error that makes it do so.
 #[inline]
 pub fn validate() {
+    queue_waits::end_replay();
     match get_mode() {
         Mode::Direct | Mode::Deferred { .. } => {}
         Mode::Repeatable(_) => MODE.set(Mode::Direct),
@@ -197,11 +197,8 @@ pub fn try_validate() -> bool {
 }
 
 /// These errors end a wait or the session, and say nothing about the rows that were read, unless RAISE chose `sqlstate`.
-/// If the wait reporter's cancellation coincides with a client's or with `statement_timeout`, the gateway reports that.
 fn is_final_error(sqlstate: &[u8], routine: &[u8]) -> bool {
-    matches!(sqlstate, LOCK_NOT_AVAILABLE | [b'5', b'7' | b'8', ..])
-        && routine != RAISE_ROUTINE
-        && !(sqlstate == QUERY_CANCELED && table_waits::was_canceled())
+    matches!(sqlstate, LOCK_NOT_AVAILABLE | [b'5', b'7' | b'8', ..]) && routine != RAISE_ROUTINE
 }
 
 /// Must run before an error is sent. Returns whether the output since `mark_valid_output` must be dropped.

@@ -152,6 +152,12 @@ pub fn raise_positions(validated_lsn: Lsn) {
 
 /// Ends the current epoch with a wait at `lsn`. No snapshot may have been taken since the wait.
 pub fn record_wait(lsn: Lsn) {
+    super::queue_waits::end_replay();
+    assign_past_position(lsn);
+}
+
+/// Ends the current epoch, and gives `lsn` to the epochs that have no position.
+pub fn assign_past_position(lsn: Lsn) {
     let epochs = &mut *EPOCHS.borrow_mut();
     epochs.assign_position(epochs.current, lsn, false);
 }
@@ -176,9 +182,11 @@ pub fn record_check(check_number: u64) {
     epochs.set_current(epochs.current + 1);
 }
 
-pub fn begin_next_epoch() {
+/// Returns the epoch that has ended.
+pub fn end_current_epoch() -> Epoch {
     let epochs = &mut *EPOCHS.borrow_mut();
     epochs.set_current(epochs.current + 1);
+    epochs.current - 1
 }
 
 pub fn end_transaction() {

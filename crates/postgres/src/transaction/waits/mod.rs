@@ -52,7 +52,8 @@ pub unsafe fn get_wait_event<'a>(process: *mut pg_sys::PGPROC) -> &'a AtomicU32 
 pub unsafe fn is_waiting_for_storage(process: *mut pg_sys::PGPROC) -> bool {
     match get_wait_event(process).load(Ordering::Relaxed) {
         0 => false,
-        LOCK_WAIT_EVENT => (*process).waitLock.is_null(),
+        // A backend checks its inserts while it is queued for a table lock.
+        LOCK_WAIT_EVENT => (*process).waitLock.is_null() || table_waits::is_unlisted(process),
         event => event == shared::get_state().storage_wait_event.load(Ordering::Relaxed),
     }
 }

@@ -1,50 +1,67 @@
-//! Gives the first statement of a batch the position of its wait in the gateway's queue of a stalled row.
+//! Gives the position of a batch's wait in the gateway's queue of a stalled row to the statements that precede that wait.
 //!
-//! The batch runs again after that wait. A speculation still locks or increments the row's newest version, which need not descend
-//! from the one at that position. So it is discarded if the statement reads at its snapshot, and the final attempt reads the row there too.
+//! The batch runs again after the wait. A speculation still locks or increments the row's newest version, which need not descend
+//! from the one at that position. So it is discarded if it reads at such a snapshot, and the final attempt reads the row there too.
+//!
+//! **Invariant.** Only the snapshots from before the attempt's first lock, write, wait or unrepeatable effect get the position.
+//! Later ones must include the commits of the lock's previous holders. `begin_statement` enforces this.
 
 use std::cell::Cell;
 
+use waterline_ipc::get_monotonic_ns;
 use waterline_types::Lsn;
 
 use super::epochs::{self, Epoch};
 use crate::pg::local::BackendLocal;
-use crate::transaction::speculation;
+use crate::transaction::{self, speculation};
+
+/// An attempt that takes another branch may poll for a commit before its first lock.
+const MAX_REPLAY_NS: u64 = 10_000_000_000;
 
 #[derive(Clone, Copy)]
-enum State {
-    None,
-    /// The batch's first statement has not begun.
-    Unassigned(Lsn),
-    /// That statement has begun in a speculation.
-    Deferred(Epoch, Lsn),
+struct Replay {
+    lsn: Lsn,
+    deadline_ns: u64,
 }
 
-static STATE: BackendLocal<Cell<State>> = BackendLocal::new(Cell::new(State::None));
+/// Set while the attempt repeats the statements before the wait.
+static REPLAY: BackendLocal<Cell<Option<Replay>>> = BackendLocal::new(Cell::new(None));
+/// The last epoch of those statements that began in a speculation, with the position.
+static DEFERRED_POSITION: BackendLocal<Cell<Option<(Epoch, Lsn)>>> = BackendLocal::new(Cell::new(None));
 
 /// Must run before each batch, and with `None` after each transaction.
 pub fn set_position(lsn: Option<Lsn>) {
-    STATE.set(lsn.map_or(State::None, State::Unassigned));
+    REPLAY.set(lsn.map(|lsn| Replay { lsn, deadline_ns: get_monotonic_ns() + MAX_REPLAY_NS }));
+    DEFERRED_POSITION.set(None);
 }
 
-/// Must run before each statement, whose snapshot has `epoch`.
+/// Must run at each wait and each unrepeatable effect.
 #[inline]
-pub fn begin_statement(epoch: Epoch) {
-    let State::Unassigned(lsn) = STATE.get() else { return };
-    if speculation::is_speculating() {
-        STATE.set(State::Deferred(epoch, lsn));
-        epochs::begin_next_epoch();
+pub fn end_replay() {
+    REPLAY.set(None);
+}
+
+/// Must run before each statement that has a snapshot of its own.
+#[inline]
+pub fn begin_statement() {
+    let Some(Replay { lsn, deadline_ns }) = REPLAY.get() else { return };
+    let has_locks = transaction::with_active(|transaction| {
+        transaction.get_request_number() > 0 || transaction.has_writes() || transaction.has_deferred_locks()
+    });
+    if has_locks == Some(true) || get_monotonic_ns() > deadline_ns {
+        end_replay();
+    } else if speculation::is_speculating() {
+        DEFERRED_POSITION.set(Some((epochs::end_current_epoch(), lsn)));
     } else {
-        STATE.set(State::None);
-        epochs::record_wait(lsn);
+        epochs::assign_past_position(lsn);
     }
 }
 
 /// Returns the position of the wait if `epoch` has deferred it, unless the batch can still run again.
 #[inline]
 pub fn find_deferred_position(epoch: Epoch) -> Option<Lsn> {
-    let State::Deferred(first_epoch, lsn) = STATE.get() else { return None };
-    (epoch == first_epoch).then(|| {
+    let (last_epoch, lsn) = DEFERRED_POSITION.get()?;
+    (epoch <= last_epoch).then(|| {
         if speculation::is_speculating() {
             speculation::discard_attempt();
         }

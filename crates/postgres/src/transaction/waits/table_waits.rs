@@ -1,13 +1,13 @@
-//! Applies the rules for row lock waits to a running statement that waits for a table lock.
+//! Applies the rules for row lock waits to a client's backend that waits for a table lock.
 //!
-//! PostgreSQL has no hook before such a wait, so the wait reporter acts for the sleeping backend. It gives the wait a
-//! position, or cancels it if the batch speculates, which then runs again without speculating. It also sends an
-//! invalidation message. PostgreSQL processes that directly after the grant, before it can take another snapshot.
+//! PostgreSQL has no hook before such a wait, so the wait reporter acts while it lasts. It first interrupts a backend that has
+//! deferred work, which validates its speculation and checks its inserts without leaving the lock's queue. It then gives the wait
+//! a position, and sends an invalidation message. PostgreSQL processes that directly after the grant, before it can take another snapshot.
 //!
-//! **Invariant.** The wait is listed only once it has a position and its batch cannot run again. A wait during the parsing
-//! or planning of a client's statement precedes that statement's snapshot, and is listed at once.
+//! **Invariant.** The wait is listed only once no work is deferred and, if the backend has any snapshot, the wait has a position.
+//! `is_unlisted` enforces this.
 
-use std::cell::Cell;
+use std::ffi::c_int;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -20,23 +20,21 @@ use waterline_types::{Lsn, Result};
 
 use super::epochs;
 use super::local_waits::{LocalWait, iter_processes};
-use crate::pg::ffi;
-use crate::pg::local::BackendLocal;
-use crate::transaction::{self, StorageTransaction};
-use crate::transaction::{snapshot, speculation};
+use crate::pg::{ffi, interrupt_hook};
+use crate::transaction::barrier::{SideEffect, prepare_side_effect};
+use crate::transaction::{self, StorageTransaction, speculation};
 
-/// A speculation continues after a shorter wait.
-const MAX_SPECULATIVE_WAIT: Duration = Duration::from_millis(100);
+/// Work stays deferred during a shorter wait, so a speculation continues after it.
+const MAX_DEFERRING_WAIT: Duration = Duration::from_millis(100);
 /// The OID of `template1`, which no relation has.
 const UNUSED_RELATION_OID: Oid = Oid::from_u32(1);
 
 /// The shared state of one process. The lock manager's partition lock orders the accesses of its two writers.
 #[repr(C, align(64))]
 struct ProcessState {
-    has_snapshots: AtomicBool,
-    is_speculating: AtomicBool,
-    /// The reporter has sent a SIGINT to end the speculation.
-    is_canceled: AtomicBool,
+    serves_clients: AtomicBool,
+    /// The transaction speculates or has pending insert checks.
+    has_deferred_work: AtomicBool,
     /// The `waitStart` of the last wait that got a position.
     listed_start_time: AtomicU64,
     /// That position until the backend has taken it, or 0.
@@ -47,7 +45,6 @@ struct ProcessState {
 
 /// By process number.
 static STATES: OnceLock<&[ProcessState]> = OnceLock::new();
-static WAS_CANCELED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 /// Runs in the postmaster, before the number of processes is known. Only the used pages of the mapping take memory.
 pub unsafe fn install_hooks() {
@@ -68,50 +65,47 @@ fn get_own_state() -> Option<&'static ProcessState> {
     unsafe { pg_sys::MyProc.as_mut().map(|process| get_state(process)) }
 }
 
-/// Marks a statement that has taken its snapshot as running, until it is dropped.
-pub struct SnapshotScope {
-    is_nested: bool,
+/// Must run once in each backend that serves clients, during its first transaction.
+pub unsafe fn register_client_backend() {
+    // A snapshot for parsing or planning precedes every hook, and needs an epoch too.
+    pg_sys::GetTransactionSnapshot();
+    epochs::locate_static_snapshots();
+    interrupt_hook::install_hook(complete_deferred_work);
+    get_state(pg_sys::MyProc).serves_clients.store(true, Relaxed);
+    pg_sys::before_shmem_exit(Some(unregister_client_backend), Datum::null());
 }
 
-impl SnapshotScope {
-    #[inline]
-    pub unsafe fn enter() -> Self {
-        let is_nested = has_snapshots();
-        get_own_state().inspect(|state| state.has_snapshots.store(snapshot::defers_positions(), Relaxed));
-        Self { is_nested }
-    }
+#[pg_guard]
+unsafe extern "C-unwind" fn unregister_client_backend(_exit_code: c_int, _argument: Datum) {
+    get_state(pg_sys::MyProc).serves_clients.store(false, Relaxed);
 }
 
-impl Drop for SnapshotScope {
-    fn drop(&mut self) {
-        get_own_state().inspect(|state| state.has_snapshots.store(self.is_nested, Relaxed));
-    }
-}
-
-/// Returns whether a statement is running whose snapshot may lack a position.
 #[inline]
-pub fn has_snapshots() -> bool {
-    get_own_state().is_some_and(|state| state.has_snapshots.load(Relaxed))
+pub fn is_client_backend() -> bool {
+    get_own_state().is_some_and(|state| state.serves_clients.load(Relaxed))
 }
 
-/// Must run whenever the storage transaction begins or ends a speculation.
-pub fn set_speculating(is_speculating: bool) {
-    get_own_state().inspect(|state| state.is_speculating.store(is_speculating, Relaxed));
+/// Must run whenever `Transaction::has_deferred_work` changes.
+pub fn set_deferred_work(has_deferred_work: bool) {
+    get_own_state().inspect(|state| state.has_deferred_work.store(has_deferred_work, Relaxed));
 }
 
-/// Returns whether the reporter has canceled the current transaction's speculation.
-pub fn was_canceled() -> bool {
-    accept_outcome();
-    WAS_CANCELED.get()
+/// Runs inside PostgreSQL's wait for a lock, where no other lock may be requested.
+unsafe fn complete_deferred_work() {
+    if is_waiting_for_table(pg_sys::MyProc)
+        && get_state(pg_sys::MyProc).has_deferred_work.load(Relaxed)
+        && !(speculation::try_validate() && transaction::try_check_inserts())
+    {
+        // The description of a duplicate key reads the catalog, so the backend first leaves the lock's queue.
+        pg_sys::LockErrorCleanup();
+        prepare_side_effect(SideEffect::Permanent);
+        unreachable!("a failed validation or insert check raises its error at the next barrier");
+    }
 }
 
 /// Applies what the reporter did during the last wait. Must also run after a wait has ended with an error.
 pub fn accept_outcome() {
     let Some(state) = get_own_state() else { return };
-    if state.is_canceled.swap(false, SeqCst) {
-        WAS_CANCELED.set(true);
-        speculation::discard_attempt();
-    }
     let lsn = Lsn(state.new_lsn.swap(0, SeqCst));
     if lsn != Lsn::ZERO {
         epochs::record_wait(lsn);
@@ -124,30 +118,30 @@ unsafe extern "C-unwind" fn handle_invalidation(_argument: Datum, _relation_oid:
 }
 
 pub fn end_transaction() {
-    WAS_CANCELED.set(false);
     if let Some(state) = get_own_state() {
-        [&state.is_speculating, &state.is_canceled].into_iter().for_each(|flag| flag.store(false, Relaxed));
+        state.has_deferred_work.store(false, Relaxed);
         [&state.new_lsn, &state.oldest_lsn].into_iter().for_each(|lsn| lsn.store(0, Relaxed));
-        // SAFETY: only this process writes the variable. A FATAL error drops no `SnapshotScope`.
-        if unsafe { pg_sys::proc_exit_inprogress } {
-            state.has_snapshots.store(false, Relaxed);
-        }
     }
+}
+
+unsafe fn is_waiting_for_table(process: *mut PGPROC) -> bool {
+    // PostgreSQL processes invalidations only after the grant of these types.
+    let lock_types = [LockTagType::LOCKTAG_RELATION, LockTagType::LOCKTAG_OBJECT];
+    let lock = (&raw const (*process).waitLock).read_volatile();
+    lock.as_ref().is_some_and(|lock| lock_types.contains(&lock.tag.locktag_type.into()))
 }
 
 /// Returns whether `process` waits for a table lock, and the reporter has yet to act on that wait.
 pub unsafe fn is_unlisted(process: *mut PGPROC) -> bool {
-    if process.is_null() {
+    if process.is_null() || !is_waiting_for_table(process) {
         return false;
     }
-    let (state, lock) = (get_state(process), (&raw const (*process).waitLock).read_volatile());
-    let start_time = (&raw const (*process).waitStart.value).read_volatile();
-    // PostgreSQL processes invalidations only after the grant of these types.
-    let lock_types = [LockTagType::LOCKTAG_RELATION, LockTagType::LOCKTAG_OBJECT];
-    lock.as_ref().is_some_and(|lock| lock_types.contains(&lock.tag.locktag_type.into()))
-        && (state.is_speculating.load(Relaxed)
-            || state.has_snapshots.load(Relaxed)
-                && (start_time == 0 || state.listed_start_time.load(SeqCst) != start_time))
+    let (state, start_time) = (get_state(process), (&raw const (*process).waitStart.value).read_volatile());
+    // PostgreSQL keeps `xmin` set while the process has an active or registered snapshot.
+    let has_snapshots = (&raw const (*process).xmin).read_volatile() != pg_sys::InvalidTransactionId;
+    state.serves_clients.load(Relaxed)
+        && (state.has_deferred_work.load(Relaxed)
+            || has_snapshots && (start_time == 0 || state.listed_start_time.load(SeqCst) != start_time))
 }
 
 /// Returns whether the views may show the wait for a lock of PostgreSQL in which they have just found `pid`.
@@ -164,21 +158,18 @@ pub struct PositionHolder {
 }
 
 impl PositionHolder {
-    /// Gives each unlisted one of `waits` a position, or cancels its speculation.
+    /// Gives each unlisted one of `waits` a position, or has its backend complete the deferred work.
     pub unsafe fn serve_waits(&mut self, waits: &[LocalWait]) -> Result<()> {
         let mut waits: Vec<_> =
             waits.iter().filter(|wait| wait.is_older_than(Duration::ZERO) && is_unlisted(wait.waiter)).collect();
         waits.dedup_by_key(|wait| wait.waiter);
-        if !waits.is_empty() {
-            send_invalidation();
+        let (deferring_waits, direct_waits): (Vec<_>, Vec<_>) =
+            waits.into_iter().partition(|wait| get_state(wait.waiter).has_deferred_work.load(Relaxed));
+        for wait in deferring_waits.into_iter().filter(|wait| wait.is_older_than(MAX_DEFERRING_WAIT)) {
+            interrupt_hook::request_call(wait.waiter);
         }
-        let (speculative_waits, direct_waits): (Vec<_>, Vec<_>) =
-            waits.into_iter().partition(|wait| get_state(wait.waiter).is_speculating.load(Relaxed));
-        for wait in speculative_waits.into_iter().filter(|wait| wait.is_older_than(MAX_SPECULATIVE_WAIT)) {
-            wait.run_while_waiting(|_| {
-                get_state(wait.waiter).is_canceled.store(true, SeqCst);
-                libc::kill((*wait.waiter).pid, libc::SIGINT);
-            });
+        if !direct_waits.is_empty() {
+            send_invalidation();
         }
         let held_lsns = iter_processes().map(|process| Lsn(get_state(process).oldest_lsn.load(Relaxed)));
         let oldest_lsn = held_lsns.filter(|&lsn| lsn != Lsn::ZERO).min();
