@@ -197,8 +197,7 @@ def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
 @pytest.mark.parametrize(
     "sql",
     [
-        "LISTEN channel",
-        "SELECT pg_notify('channel', '')",
+        "CREATE EXTENSION tcn",
         "SELECT lo_create(0)",
         "SELECT pg_current_snapshot()",
         "SELECT txid_status(3)",

@@ -10,6 +10,7 @@ pub mod dispatch_queue;
 pub mod doorbell;
 pub mod frame;
 pub mod mailbox;
+pub mod notifications;
 pub mod sessions;
 
 pub use clock::get_monotonic_ns;

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::Lsn;
 
+use crate::notifications::Subscription;
+
 /// The first parameter of every startup packet that the gateway sends: a [`BackendRequest`] in postcard and Base64.
 pub const REQUEST_PARAMETER: &str = "waterline.request";
 /// The type of the protocol message that holds a [`LoginCatalog`].
@@ -147,7 +149,7 @@ pub struct Activity {
 
 /// A backend sends one request on each connection to [`SOCKET_FILE`]. The reply is a `Vec<SessionInfo>` of the sessions
 /// that the request selects. Both are in postcard, and end with the stream.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SessionRequest {
     ListAll,
     ListInDatabase(u32),
@@ -160,6 +162,12 @@ pub enum SessionRequest {
     GetCounters,
     /// Takes the OID of a database, and selects no session.
     ResetCounters(u32),
+    /// The reply is the session's `Subscription`.
+    GetSubscription(i32),
+    /// The reply is the new value of `dispatch::SessionState::listener_encoding`.
+    SetSubscription(i32, Subscription),
+    /// The reply is an `f64` from 0 to 1.
+    GetNotificationQueueUsage,
 }
 
 /// A session counter of `pg_stat_database`, and its index in [`SessionCounters`].

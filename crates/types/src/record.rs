@@ -144,7 +144,7 @@ pub struct Commit {
     pub predecessor: Option<TransactionId>,
     /// The leader removes it before it appends the record.
     pub validation_set: Option<Box<ValidationSet>>,
-    /// A filtered feed omits them.
+    /// A feed that is filtered by shard omits them.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub attachments: Vec<Attachment>,
     /// The leader's clock at an instant between the submission and the acknowledgement. It can decrease from one commit
@@ -154,10 +154,19 @@ pub struct Commit {
 }
 
 /// Data that a commit publishes to the readers of the log. It changes neither rows nor the schema position.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Attachment {
     /// The fields of PostgreSQL's `NotificationResponse`, for the listeners in one database.
     Notification { database_oid: u32, sender_pid: i32, channel: String, payload: String },
+}
+
+impl Attachment {
+    /// Is at least the encoded size.
+    pub fn get_memory_size(&self) -> usize {
+        match self {
+            Self::Notification { channel, payload, .. } => size_of::<Self>() + channel.len() + payload.len(),
+        }
+    }
 }
 
 impl Commit {

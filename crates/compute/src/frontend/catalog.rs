@@ -17,6 +17,7 @@ use super::wire::ErrorResponse;
 
 /// A login is refused after this long without a read position, which outlasts an election.
 const LOGIN_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct CatalogCache {
@@ -50,6 +51,13 @@ impl Frontend {
             return Err(ErrorResponse::fatal("57P03", message).into());
         }
         self.fetch_catalog(&self.catalog, schema_lsn).await
+    }
+
+    /// Returns once PostgreSQL's catalog includes the commit at `schema_lsn`.
+    pub(crate) async fn wait_for_catalog(&self, schema_lsn: Lsn) {
+        while self.fetch_catalog(&self.catalog, Some(schema_lsn)).await.is_err() {
+            tokio::time::sleep(READ_RETRY_INTERVAL).await;
+        }
     }
 
     /// Without `schema_lsn`, returns the local catalog as it is.

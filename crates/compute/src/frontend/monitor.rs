@@ -1,4 +1,4 @@
-//! Answers the backends that list or signal sessions. A backend checks its user's privileges before it asks.
+//! Answers the backends that list or signal sessions, or change their subscriptions. A backend checks its user's privileges before it asks.
 
 use std::io;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use waterline_ipc::sessions::SessionRequest;
 
 use super::listener::ACCEPT_RETRY_INTERVAL;
 use super::{EndCause, Registry, Signal};
+use crate::notifications::Listener;
 
 pub async fn accept_requests(registry: Arc<Registry>, listener: UnixListener) {
     loop {
@@ -28,6 +29,7 @@ async fn answer_request(registry: Arc<Registry>, mut socket: UnixStream) -> io::
     let signal_session = |number, signal| registry.get_session(number).inspect(|session| session.send_signal(signal));
     let record_termination =
         |number| registry.get_session(number).inspect(|session| session.record_end_cause(EndCause::Operator));
+    let get_hub = || *registry.notification_hub.get().expect("the hub exists before the first login");
     let sessions = match postcard::from_bytes(&input).map_err(io::Error::other)? {
         SessionRequest::ListAll => registry.list_sessions(),
         SessionRequest::ListInDatabase(oid) => {
@@ -45,6 +47,22 @@ async fn answer_request(registry: Arc<Registry>, mut socket: UnixStream) -> io::
         }
         SessionRequest::GetCounters => {
             return send_reply(socket, postcard::to_stdvec(&registry.collect_counters())).await;
+        }
+        SessionRequest::GetSubscription(number) => {
+            let session = registry.get_session(number);
+            let subscription = session.and_then(|session| session.listener.get().map(Listener::get_subscription));
+            return send_reply(socket, postcard::to_stdvec(&subscription.unwrap_or_default())).await;
+        }
+        SessionRequest::SetSubscription(number, subscription) => {
+            let encoding = registry.get_session(number).and_then(|session| {
+                let create_listener = || Listener::new(get_hub(), number, session.startup.database_oid);
+                session.listener.get_or_init(create_listener).set_subscription(subscription);
+                session.get_listener_encoding()
+            });
+            return send_reply(socket, postcard::to_stdvec(&encoding)).await;
+        }
+        SessionRequest::GetNotificationQueueUsage => {
+            return send_reply(socket, postcard::to_stdvec(&get_hub().get_queue_usage())).await;
         }
         SessionRequest::ResetCounters(oid) => {
             registry.reset_counters(oid);

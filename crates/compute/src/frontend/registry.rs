@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -15,11 +15,14 @@ use super::startup::PEER_ROLE;
 use super::stream::ConnectionInfo;
 use super::wire::ErrorResponse;
 use super::{Session, Signal, Startup};
+use crate::notifications::NotificationHub;
 
 pub struct Registry {
     max_session_count: usize,
     state: Mutex<State>,
     session_ended: Notify,
+    /// Is set before the first login.
+    pub(crate) notification_hub: OnceLock<&'static NotificationHub>,
 }
 
 #[derive(Default)]
@@ -49,7 +52,7 @@ impl Registry {
         // A number that a client noted before a restart is unlikely to name another session after it.
         let last_number = rand::random_range(FIRST_SESSION_NUMBER..9 * FIRST_SESSION_NUMBER);
         let state = Mutex::new(State { last_number, ..State::default() });
-        Self { max_session_count, state, session_ended: Notify::new() }
+        Self { max_session_count, state, session_ended: Notify::new(), notification_hub: OnceLock::new() }
     }
 
     pub(super) fn refuse_new_sessions(&self) {

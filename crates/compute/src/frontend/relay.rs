@@ -9,8 +9,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use super::stream::CLOSE_TIMEOUT;
-use super::wire::{ErrorResponse, HEADER_BYTES, put_message};
-use super::{Frontend, Login, Signal};
+use super::wire::{ErrorResponse, HEADER_BYTES, READY_FOR_QUERY, put_message};
+use super::{Frontend, Login, Session, Signal};
+use crate::notifications::Listener;
 
 const BUFFER_BYTES: usize = 16 * 1024;
 
@@ -59,7 +60,7 @@ pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
         tokio::time::sleep(CLOSE_TIMEOUT).await;
     };
     let last_message = tokio::select! {
-        result = relay.forward_output(backend_reader, client_writer) => result.unwrap_or_default(),
+        result = relay.forward_output(&session, backend_reader, client_writer) => result.unwrap_or_default(),
         () = forward_input => Bytes::new(),
         () = handle_signals => Bytes::new(),
     };
@@ -92,6 +93,7 @@ impl Relay {
     /// Returns the message that ends the session, which is empty if the backend ended it.
     async fn forward_output(
         &self,
+        session: &Session,
         mut backend: impl AsyncRead + Unpin,
         mut client: impl AsyncWrite + Unpin,
     ) -> io::Result<Bytes> {
@@ -100,13 +102,33 @@ impl Relay {
         let mut is_draining = false;
         while !(is_draining && self.is_idle.load(Ordering::Relaxed)) {
             buffer.clear();
+            let listener = session.listener.get().filter(|_| self.is_idle.load(Ordering::Relaxed));
             tokio::select! {
+                Some(listener) = async { listener?.wait_for_output().await; listener } => {
+                    if self.is_idle.load(Ordering::Relaxed) {
+                        write_notifications(listener, &mut client).await?;
+                        client.flush().await?;
+                        // After new input the client must first learn the outcome of its transaction.
+                        if let (true, Err(error)) = (self.is_idle.load(Ordering::Relaxed), listener.check_error()) {
+                            return Ok(error.into());
+                        }
+                    }
+                }
                 byte_count = backend.read_buf(&mut buffer) => {
                     if byte_count? == 0 {
                         return Ok(Bytes::new());
                     }
-                    self.is_idle.store(scanner.scan_for_idle_state(&buffer), Ordering::Relaxed);
-                    client.write_all(&buffer).await?;
+                    let (is_idle, mut output) = (scanner.scan_for_idle_state(&buffer), &buffer[..]);
+                    self.is_idle.store(is_idle, Ordering::Relaxed);
+                    if let Some(listener) = session.listener.get().filter(|_| is_idle)
+                        && let Some(replies) = output.strip_suffix(READY_FOR_QUERY)
+                    {
+                        listener.wait_for_acknowledged_commits().await;
+                        client.write_all(replies).await?;
+                        write_notifications(listener, &mut client).await?;
+                        output = READY_FOR_QUERY;
+                    }
+                    client.write_all(output).await?;
                     client.flush().await?;
                 }
                 () = self.drain_request.notified() => is_draining = true,
@@ -114,6 +136,13 @@ impl Relay {
         }
         Ok(build_drain_error().into())
     }
+}
+
+async fn write_notifications(listener: &Listener, client: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    for chunk in listener.drain_output() {
+        client.write_all(&chunk).await?;
+    }
+    Ok(())
 }
 
 /// Returns the error that ends a session after [`Signal::Drain`].

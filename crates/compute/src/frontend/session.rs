@@ -16,6 +16,7 @@ use super::registry::get_current_time;
 use super::startup::PROTOCOL_3_2;
 use super::stream::ConnectionInfo;
 use super::wire::{Output, put_message};
+use crate::notifications::Listener;
 
 /// Pending signals are delivered in this order, each once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +45,7 @@ pub struct Session {
     pub number: i32,
     pub identity: ClientIdentity,
     pub startup: Arc<Startup>,
+    pub(crate) listener: OnceLock<Listener>,
     pub(super) start_time: i64,
     pub(super) cipher_suite: Option<SupportedCipherSuite>,
     pub(super) cancel_key: Box<[u8]>,
@@ -73,6 +75,7 @@ impl Session {
                 server_address: connection.server_address.into(),
             },
             startup: Arc::new(startup),
+            listener: OnceLock::new(),
             start_time,
             cipher_suite: connection.cipher_suite,
             cancel_key: rand::random::<[u8; 32]>()[..key_bytes].into(),
@@ -84,6 +87,12 @@ impl Session {
             is_draining: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         }
+    }
+
+    /// See `dispatch::SessionState::listener_encoding`.
+    #[inline]
+    pub fn get_listener_encoding(&self) -> Option<i32> {
+        self.listener.get()?.get_encoding_id()
     }
 
     /// Appends the BackendKeyData message.

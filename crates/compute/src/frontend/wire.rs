@@ -11,6 +11,8 @@ pub const HEADER_BYTES: usize = 5;
 const MAX_SMALL_LENGTH: usize = 10_000;
 pub const MAX_LARGE_LENGTH: usize = 0x3fff_fffe;
 pub const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
+/// Outside of a transaction.
+pub const READY_FOR_QUERY: &[u8] = b"Z\0\0\0\x05I";
 pub const PROTOCOL_VIOLATION: &str = "08P01";
 
 /// A `Vec<u8>` or a `BytesMut`.

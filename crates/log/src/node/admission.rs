@@ -3,9 +3,10 @@
 //! Once a disk is half full, the admitted rate is its remaining room divided by [`SLOW_FILL_SECONDS`]. The rate settles
 //! where it equals the rate of folding. If folding has stopped, the room runs out and writes are refused.
 //!
-//! Records without row data pass for longer, but every record that a client can cause has a limit. The room above the
+//! Records without row data or attachments pass for longer, but every record that a client can cause has a limit. The room above the
 //! last limit is kept for the records that lead to a truncation.
 
+use waterline_types::record::Attachment;
 use waterline_types::{ControlState, Error, NodeName, Record, Result, SequenceId, error};
 
 use super::{Attempt, DiskBudget};
@@ -63,9 +64,13 @@ pub(super) struct Admission {
     cause: String,
 }
 
-/// Returns the size of the new row data in `record`. Only [`Admission::check_reserve`] limits the records without any.
+/// Returns the size of the new row data and attachments in `record`. Only [`Admission::check_reserve`] limits the records without any.
 pub(super) fn get_metered_bytes(record: &Record) -> Option<usize> {
-    record.get_writes().map(|writes| writes.as_bytes().len()).filter(|&byte_count| byte_count > 0)
+    let attachment_bytes = match record {
+        Record::Commit(commit) => commit.attachments.iter().map(Attachment::get_memory_size).sum(),
+        _ => 0,
+    };
+    record.get_writes().map(|writes| writes.as_bytes().len() + attachment_bytes).filter(|&byte_count| byte_count > 0)
 }
 
 /// The transcoder keeps undecided intents on its disk, and no fold can free them. Returns the abort record that

@@ -1,8 +1,9 @@
-//! Reduces batches to what a reader of some shards needs.
+//! Reduces batches to what a reader of some shards, or of notifications, needs.
 
 use bytes::Bytes;
 use waterline_protocol::batch::{BatchEncoder, Compression, decode_batch};
 use waterline_protocol::log::{FeedFilter, Fetch};
+use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterVersion, Commit, Intent, Lsn, Record, Result, SHARD_COUNT, ShardSet};
 
 use super::feed::StoredBatch;
@@ -10,22 +11,28 @@ use super::feed::StoredBatch;
 /// A reader of more shards than this gets the stored batches, since filtering would cost more than it saves.
 const MAX_FILTERED_SHARD_COUNT: usize = SHARD_COUNT * 3 / 8;
 
-/// Returns the shards to which the replies to `request` are reduced, if they are.
-pub(super) fn get_filtered_shards(request: &Fetch) -> Option<&ShardSet> {
+/// Returns whether the replies to `request` are reduced.
+pub(super) fn is_filtered(request: &Fetch) -> bool {
     match &request.filter {
-        FeedFilter::Shards(shards) if shards.len() <= MAX_FILTERED_SHARD_COUNT => Some(shards),
-        _ => None,
+        FeedFilter::All => false,
+        FeedFilter::Shards(shards) => shards.len() <= MAX_FILTERED_SHARD_COUNT,
+        FeedFilter::Notifications => true,
     }
 }
 
 pub(super) fn filter_batches(request: &Fetch, batches: Vec<StoredBatch>) -> Result<Vec<Bytes>> {
-    let (Some(shards), Some(last)) = (get_filtered_shards(request), batches.last()) else {
+    let Some(last) = batches.last().filter(|_| is_filtered(request)) else {
         return Ok(batches.into_iter().map(|batch| batch.payload).collect());
     };
     let mut encoder = BatchEncoder::new(request.after, ClusterVersion(last.header.version).max(ClusterVersion::FIRST));
     for batch in &batches {
         let mut add_record = |lsn: Lsn, record: &Record| {
-            if let Some(record) = filter_record(record, shards).filter(|_| lsn > request.after) {
+            let record = match &request.filter {
+                FeedFilter::All => Some(record.clone()),
+                FeedFilter::Shards(shards) => filter_record(record, shards),
+                FeedFilter::Notifications => extract_notifications(record),
+            };
+            if let Some(record) = record.filter(|_| lsn > request.after) {
                 encoder.push_record(lsn, &record);
             }
         };
@@ -37,6 +44,14 @@ pub(super) fn filter_batches(request: &Fetch, batches: Vec<StoredBatch>) -> Resu
         }
     }
     Ok(vec![encoder.finish_batch(last.header.get_through_lsn(), 0).compress(Compression::Dense)])
+}
+
+fn extract_notifications(record: &Record) -> Option<Record> {
+    let Record::Commit(Commit { attachments, catalog_changes, .. }) = record else { return None };
+    (!attachments.is_empty()).then(|| {
+        let catalog_changes = Vec::from_iter(catalog_changes.first().map(|_| CatalogChange::Touch));
+        Record::Commit(Commit { attachments: attachments.clone(), catalog_changes, ..Commit::default() })
+    })
 }
 
 /// Returns what the reader of `shards` needs of `record`.

@@ -29,6 +29,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     lock_releases::install_hooks();
     relation::install_hooks();
     transaction::install_hooks();
+    session::notifications::install_hooks();
     planner::install_hooks();
     executor::install_hooks();
     barrier::install_hooks();

@@ -74,6 +74,7 @@ unsafe extern "C-unwind" fn unregister_backend(_exit_code: i32, _argument: pg_sy
 #[inline]
 pub unsafe fn set_client(client: Option<ClientIdentity>) {
     CLIENT.set(client);
+    super::notifications::subscription::set_listener_encoding(None);
     get_own_slot().session_number.store(client.map_or(0, |client| client.session_number), Ordering::Release);
     if let Some(client) = client {
         let address = SocketAddr::from(client.client_address);

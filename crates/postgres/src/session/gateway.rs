@@ -18,15 +18,15 @@ pub fn fetch_counters() -> Option<DatabaseCounters> {
 }
 
 /// The gateway answers from memory, so the wait needs no interrupt handling.
-fn call_gateway<T: DeserializeOwned>(request: SessionRequest) -> T {
-    exchange_messages(request).unwrap_or_else(|cause| {
+pub fn call_gateway<T: DeserializeOwned>(request: SessionRequest) -> T {
+    exchange_messages(&request).unwrap_or_else(|cause| {
         Report::new("58000", format!("the gateway did not answer {request:?}: {cause}")).raise()
     })
 }
 
-fn exchange_messages<T: DeserializeOwned>(request: SessionRequest) -> io::Result<T> {
+pub fn exchange_messages<T: DeserializeOwned>(request: &SessionRequest) -> io::Result<T> {
     let mut socket = UnixStream::connect(format!("../{SOCKET_FILE}"))?;
-    socket.write_all(&postcard::to_stdvec(&request).map_err(io::Error::other)?)?;
+    socket.write_all(&postcard::to_stdvec(request).map_err(io::Error::other)?)?;
     socket.shutdown(Shutdown::Write)?;
     let mut reply = Vec::new();
     socket.read_to_end(&mut reply)?;

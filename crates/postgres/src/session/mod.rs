@@ -7,6 +7,7 @@ pub mod databases;
 mod gateway;
 mod login;
 mod login_catalog;
+pub mod notifications;
 mod pids;
 pub mod pool;
 mod server_log;

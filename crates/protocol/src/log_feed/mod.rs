@@ -155,8 +155,10 @@ impl LogFeed {
         let peer = self.peers.entry(node_index).or_insert_with(|| self.client.directory.create_peer(node_index));
         let mut replies = match self.replies.take() {
             Some(replies) => replies,
-            // Filtering saves bytes at the cost of the log node's CPU, which is a loss on one machine.
-            None if !self.client.directory.transport.should_batch_requests(peer.get_address()) => {
+            // Filtering by shard saves bytes at the cost of the log node's CPU, which is a loss on one machine.
+            None if matches!(self.request.filter, FeedFilter::Shards(_))
+                && !self.client.directory.transport.should_batch_requests(peer.get_address()) =>
+            {
                 peer.call_stream(&Fetch { filter: FeedFilter::All, ..self.request })?
             }
             None => peer.call_stream(&self.request)?,

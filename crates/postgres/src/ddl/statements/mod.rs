@@ -76,9 +76,8 @@ fn classify_statement(tag: NodeTag) -> StatementKind {
     match tag {
         T_TransactionStmt | T_VariableSetStmt | T_VariableShowStmt | T_PrepareStmt | T_ExecuteStmt
         | T_DeallocateStmt | T_DeclareCursorStmt | T_FetchStmt | T_ClosePortalStmt | T_CopyStmt | T_DoStmt
-        | T_CallStmt | T_ConstraintsSetStmt | T_DiscardStmt | T_UnlistenStmt | T_CheckPointStmt | T_LoadStmt => {
-            StatementKind::Other
-        }
+        | T_CallStmt | T_ConstraintsSetStmt | T_DiscardStmt | T_ListenStmt | T_NotifyStmt | T_UnlistenStmt
+        | T_CheckPointStmt | T_LoadStmt => StatementKind::Other,
         T_VacuumStmt => StatementKind::Maintenance,
         _ => StatementKind::Definition,
     }

@@ -1,10 +1,9 @@
 //! Refuses the features that would act on one compute node only, or leave stored rows unreadable.
 
 use pgrx::pg_guard;
-use pgrx::pg_sys::{self, Datum, NodeTag};
+use pgrx::pg_sys::{self, NodeTag};
 
-use crate::pg::builtin::replace_function;
-use crate::pg::error::{OrRaise, raise_unsupported};
+use crate::pg::error::raise_unsupported;
 use crate::pg::ffi::{call_guarded, iter_attribute_numbers, iter_pointers};
 use crate::transaction::catalog::{FIRST_USER_OID, to_string};
 
@@ -35,7 +34,6 @@ static mut NEXT_PERMISSION_HOOK: pg_sys::ExecutorCheckPerms_hook_type = None;
 
 pub unsafe fn install_hooks() {
     NEXT_PERMISSION_HOOK = (&raw mut pg_sys::ExecutorCheckPerms_hook).replace(Some(check_catalog_edits));
-    replace_function(pg_sys::F_PG_NOTIFY, c"pg_notify", refuse_notify_function).or_raise();
 }
 
 /// DML on a catalog takes no lock on the tables that it affects, and rewrites none.
@@ -80,7 +78,6 @@ pub unsafe fn check_statement(statement: *mut pg_sys::Node) {
         NodeTag::T_CreateExtensionStmt => {
             check_extension(&to_string((*statement.cast::<pg_sys::CreateExtensionStmt>()).extname))
         }
-        NodeTag::T_ListenStmt | NodeTag::T_NotifyStmt => refuse_notifications(),
         NodeTag::T_CreatePublicationStmt | NodeTag::T_CreateSubscriptionStmt => refuse_replication(),
         NodeTag::T_CreateTableSpaceStmt => raise_unsupported("CREATE TABLESPACE", "Waterline places data by itself."),
         _ => {}
@@ -95,7 +92,8 @@ fn check_extension(name: &str) {
         // It calls the C function `nextval`, which counts in this node's copy of the sequence.
         "autoinc" => "It would repeat the values of a sequence. Use an identity column.",
         "pg_walinspect" => "It reads a compute node's WAL, which has no stored rows.",
-        "tcn" => refuse_notifications(),
+        // It calls the C function `Async_Notify`.
+        "tcn" => "Its notifications would reach no listener. Call pg_notify in a PL/pgSQL trigger.",
         _ => return,
     };
     raise_unsupported(format_args!("the extension {name}"), hint)
@@ -103,13 +101,4 @@ fn check_extension(name: &str) {
 
 fn refuse_replication() -> ! {
     raise_unsupported("logical replication", "Read the tables through the Iceberg catalog, or copy them with pg_dump.")
-}
-
-fn refuse_notifications() -> ! {
-    raise_unsupported("LISTEN/NOTIFY", "A notification would not reach other compute nodes. Poll a table instead.")
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn refuse_notify_function(_call: pg_sys::FunctionCallInfo) -> Datum {
-    refuse_notifications()
 }

@@ -44,7 +44,7 @@ unsafe extern "C-unwind" fn get_current_id(_call: FunctionCallInfo) -> Datum {
 #[pg_guard]
 unsafe extern "C-unwind" fn get_id_if_assigned(call: FunctionCallInfo) -> Datum {
     (*call).isnull = pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId
-        && transaction::with_active(|transaction| transaction.has_writes()) != Some(true);
+        && transaction::with_active(|transaction| transaction.has_data_changes()) != Some(true);
     if (*call).isnull { Datum::null() } else { get_current_id(call) }
 }
 

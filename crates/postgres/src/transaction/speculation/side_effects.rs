@@ -55,6 +55,8 @@ fn classify_built_in_function(name: &[u8], is_volatile: bool) -> FunctionClass {
         b"clock_timestamp" | b"gen_random_uuid" | b"nextval" | b"random" | b"random_normal" | b"uuidv4" | b"uuidv7" => {
             FunctionClass::Stateless
         }
+        // A notification is discarded with its attempt's writes.
+        b"pg_notify" | b"pg_notification_queue_usage" => FunctionClass::Stateless,
         // The first two assume that a parameter keeps its value for as long as their expression exists.
         b"pg_input_error_info"
         | b"pg_input_is_valid"
