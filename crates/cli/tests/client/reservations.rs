@@ -36,10 +36,21 @@ async fn try_insert(client: &Client, id: i64, is_speculative: bool) -> bool {
     outcome.inspect_err(|error| assert_eq!(error.kind, expected_kind, "{error}")).is_ok()
 }
 
+/// A change of leader or lock owner may fail a speculation. If a failed attempt has committed, all later ones fail.
+async fn insert_speculatively(client: &Client, id: i64) {
+    for _ in 0..3 {
+        if try_insert(client, id, true).await {
+            return;
+        }
+        client.fetch_read_position().await.unwrap();
+    }
+    panic!("every speculative insert of key {id} failed");
+}
+
 /// Inserts enough of `ids` that the rest are usually reserved afterwards.
 async fn start_reservation(client: &Client, ids: &mut Range<i64>) {
     for id in ids.take(20) {
-        assert!(try_insert(client, id, true).await);
+        insert_speculatively(client, id).await;
     }
 }
 
@@ -80,7 +91,7 @@ async fn keys_that_exist_or_are_locked_are_not_inserted_again() {
         let mut holder = begin_insert(other_client, old_locked_id, false).await;
         holder.check_inserts().await.unwrap();
         start_reservation(&client, &mut ids).await;
-        assert!(try_insert(&client, claimed_id, true).await);
+        insert_speculatively(&client, claimed_id).await;
         for id in [old_id, old_locked_id, claimed_id] {
             assert!(!try_insert(&client, id, true).await, "{id}");
         }
@@ -88,7 +99,7 @@ async fn keys_that_exist_or_are_locked_are_not_inserted_again() {
         holder.check_inserts().await.unwrap();
         assert!(!try_insert(&client, locked_id, true).await);
         holder.commit(cluster.schema_lsn).await.unwrap();
-        assert!(try_insert(&client, ids.start, true).await);
+        insert_speculatively(&client, ids.start).await;
     }
 }
 
@@ -97,7 +108,7 @@ async fn lock_finds_a_key_as_soon_as_its_insert_is_acknowledged() {
     let cluster = Cluster::start().await;
     let [client, other_client] = connect_clients(&cluster, 0).await;
     for id in allocate_ids(&client).await {
-        assert!(try_insert(&client, id, true).await);
+        insert_speculatively(&client, id).await;
         let mut transaction = [&client, &other_client][id as usize % 2].open_transaction();
         let row = transaction.lock(TABLE, &encode_key(id), LockMode::Update, WaitPolicy::Block, false).await;
         assert!(row.unwrap().is_some(), "{id}");

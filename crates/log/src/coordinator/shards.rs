@@ -21,6 +21,8 @@ use crate::node::EXPIRY_PERIOD_TICKS;
 const REPLACEMENT_TICKS: u64 = 30_000 / TICK_MS;
 /// How long a planned move waits for a shard to have no locks. Then their transactions fail.
 const MAX_DRAIN_TICKS: u64 = 10_000 / TICK_MS;
+/// How long a new leader keeps a shard that has never had an owner for its preferred server, which is still starting.
+const FIRST_OWNER_TICKS: u64 = 10_000 / TICK_MS;
 
 impl Coordinator {
     pub(super) fn assign_shards(&mut self, layout: &Layout) -> Vec<Record> {
@@ -135,6 +137,7 @@ impl Coordinator {
             }
             // Replicas often stall for one reason, and the first to recover must not take every shard.
             Some(owner) if self.is_stalled(owner) && self.can_keep_duty(owner) => { candidates }.find(is_proven),
+            None if self.tick_count < FIRST_OWNER_TICKS && self.is_alive(preferred) => get_candidate(preferred),
             _ => candidates.min_by_key(|record| {
                 let condition = self.health.get_verdict(&record.heartbeat.process.node);
                 (record.replay.is_stalled, condition, self.is_handing_over(record))

@@ -31,6 +31,12 @@ struct Fixture {
 
 impl Fixture {
     fn new(page_server_count: usize) -> Self {
+        let mut fixture = Self::with_empty_layout(page_server_count);
+        fixture.advance_ms(400);
+        fixture
+    }
+
+    fn with_empty_layout(page_server_count: usize) -> Self {
         let page_servers = build_sites(&vec![""; page_server_count]);
         let running = page_servers.iter().map(|site| (site.name.clone(), (Role::Pageserver, 1))).collect();
         let coordinator = Coordinator::new(CoordinatorOptions {
@@ -39,7 +45,7 @@ impl Fixture {
             session_timeout_ms: 3000,
             max_open_intent_bytes: u64::MAX,
         });
-        let mut fixture = Self {
+        Self {
             coordinator,
             state: ControlState::default(),
             running,
@@ -48,9 +54,7 @@ impl Fixture {
             applied_lsns: BTreeMap::new(),
             blocking_sessions: Vec::new(),
             failing_nodes: BTreeSet::new(),
-        };
-        fixture.advance_ms(400);
-        fixture
+        }
     }
 
     fn advance_ms(&mut self, duration_ms: u64) {
@@ -119,6 +123,16 @@ fn replicas_are_balanced_and_in_different_zones() {
         assert!(placements.iter().filter(|replicas| replicas[0] == site.name).count() <= SHARD_COUNT.div_ceil(6));
         assert!((80..=90).contains(&placements.iter().filter(|replicas| replicas.contains(&site.name)).count()));
     }
+}
+
+#[test]
+fn a_new_shard_waits_for_its_preferred_owner_until_the_timeout() {
+    let mut fixture = Fixture::with_empty_layout(2);
+    fixture.warming_up.insert("pageserver-0".into());
+    fixture.advance_ms(2000);
+    assert_eq!(fixture.count_owned_shards("pageserver-1"), 128);
+    fixture.advance_ms(9000);
+    assert_eq!(fixture.count_owned_shards("pageserver-1"), 256);
 }
 
 #[test]
