@@ -45,5 +45,3 @@ Cost, counted: each client sends about 8 probes a second to each log node, and 8
 - Probations end with the leader's term. A hand-over can move shards to an unreachable server.
 - Only clients observe. Log nodes could send the same report, which would cover a leader that is slow only toward its followers.
 - A compute node that alone cannot reach a server should stop accepting sessions. The reply to its report could tell it that the others do reach it.
-- Locks still die with their owner. A new owner could collect the held locks from every live gateway, and have the other sessions fenced, before it grants any. After
-  its report a gateway must discard every grant of an older epoch. Slow servers would then need no drain.

@@ -12,10 +12,12 @@ use waterline_metadata::writer::{StoreRequest, StoreResponse};
 use waterline_protocol::Role;
 use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, SubmitResponse};
 use waterline_types::control::Layout;
-use waterline_types::{ErrorKind, Lsn, NodeName, ProcessId, Record, Result, ShardSet};
+use waterline_types::{ErrorKind, Lsn, NodeName, ProcessId, Record, Result, SessionId, ShardSet};
 
 use crate::model::Accounts;
 use crate::world::Host;
+
+pub const HEARTBEAT_INTERVAL_MS: u64 = 200;
 
 pub enum Request {
     /// Opens a connection on which a client sends production requests.
@@ -99,7 +101,14 @@ impl Host {
         }
     }
 
-    pub async fn send_heartbeat(&self, process: &ProcessId, role: Role, applied_lsn: Lsn, ready_shards: ShardSet) {
+    pub async fn send_heartbeat(
+        &self,
+        process: &ProcessId,
+        role: Role,
+        applied_lsn: Lsn,
+        ready_shards: ShardSet,
+        blocking_sessions: Vec<SessionId>,
+    ) {
         let heartbeat = NodeHeartbeat {
             process: process.clone(),
             role,
@@ -108,11 +117,11 @@ impl Host {
             untiered_bytes: 0,
             disk_budget_bytes: 0,
             problem: None,
-            blocking_sessions: Vec::new(),
+            blocking_sessions,
             is_repetition: false,
             is_saturated: false,
         };
         self.call_log(|_| Request::NodeHeartbeat(heartbeat.clone())).await.expect("a heartbeat is never rejected");
-        self.sleep_ms(200).await;
+        self.sleep_ms(HEARTBEAT_INTERVAL_MS).await;
     }
 }

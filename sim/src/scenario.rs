@@ -36,6 +36,8 @@ pub enum PlantedFault {
     IgnoreLostChanges,
     VoteBeforeRegistration,
     ProposeUnrecordedMembership,
+    OmitRecoveredLocks,
+    AcceptLateLockReport,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -54,6 +56,10 @@ pub enum Scenario {
     Restore,
     /// Before the random faults, links are slow or cut while all heartbeats continue. Only the right roles may move.
     DegradedLinks,
+    /// Before the random faults, lock owners fail under open transactions, which must keep their locks.
+    LockRecovery,
+    /// Before the random faults, clients return from a pause together with a leader that was deposed during it.
+    DeposedLeader,
 }
 
 /// Equal for equal seeds.
@@ -82,7 +88,10 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
     let names: Vec<NodeName> = numbered_names.map(NodeName::from).chain(["store".into(), "operator".into()]).collect();
     let mut pool = LocalPool::new();
     let world = World::new(seed, &names, scenario, planted_fault, &pool);
-    let disk_budgets: &[u64] = if matches!(scenario, Scenario::HotRow | Scenario::DegradedLinks) {
+    let disk_budgets: &[u64] = if matches!(
+        scenario,
+        Scenario::HotRow | Scenario::DegradedLinks | Scenario::LockRecovery | Scenario::DeposedLeader
+    ) {
         &[4 << 20]
     } else {
         &[128 << 10, 256 << 10, 4 << 20]
@@ -124,6 +133,8 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
         Scenario::LongOutage => cluster.cut_off_page_servers().await,
         Scenario::StalledRebalance => cluster.stall_rebalance().await,
         Scenario::DegradedLinks => cluster.degrade_links().await,
+        Scenario::LockRecovery => cluster.fail_lock_owners().await,
+        Scenario::DeposedLeader => cluster.expose_deposed_leader().await,
         Scenario::GrownLog => cluster.roll_back_first_log_node().await,
     }
     cluster.start_machines("");

@@ -78,6 +78,8 @@ pub struct World {
     pub planted_fault: Option<PlantedFault>,
     /// The accounts that backends are to update next, each in a transaction that stays open for this long.
     pub long_transactions: RefCell<Vec<(u64, Duration)>>,
+    /// Like `long_transactions`, but by the client that is to start them at once.
+    pub directed_transactions: RefCell<BTreeMap<NodeName, Vec<(u64, Duration)>>>,
 }
 
 impl World {
@@ -101,6 +103,7 @@ impl World {
             scenario,
             planted_fault,
             long_transactions: RefCell::default(),
+            directed_transactions: RefCell::default(),
         })
     }
 

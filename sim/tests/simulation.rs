@@ -3,6 +3,8 @@ use waterline_sim::{PlantedFault, Scenario, run_simulation};
 
 const QUICK_SEED_COUNT: u64 = 16;
 const MAX_PLANTED_SEED_COUNT: u64 = 200;
+/// What the model reports when two transactions have held one row.
+const TWO_HOLDER_MESSAGES: &[&str] = &["lost update", "duplicate key", "stale read:"];
 
 #[test]
 fn quick_seeds_keep_every_promise() {
@@ -26,6 +28,7 @@ fn quick_seeds_keep_every_promise() {
         "confirmed provisional locks",
         "revoked provisional locks",
         "sequence grants",
+        "recovered locks",
         "positions without a read index",
     ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
@@ -37,6 +40,22 @@ fn locks_stay_exclusive_across_outages_and_moves_of_page_servers() {
     for scenario in [Scenario::LongOutage, Scenario::StalledRebalance] {
         let reports: Vec<_> = (0..3).map(|seed| run_simulation(seed, scenario, None).unwrap()).collect();
         assert!(reports.iter().any(|report| report.event_counts.contains_key("commits of long transactions")));
+    }
+}
+
+#[test]
+fn transactions_keep_their_locks_across_a_failover() {
+    for seed in 0..4 {
+        assert!(
+            run_simulation(seed, Scenario::LockRecovery, None).unwrap().event_counts.contains_key("recovered locks")
+        );
+    }
+}
+
+#[test]
+fn clients_reject_the_replies_of_a_deposed_leader() {
+    for seed in 0..2 {
+        run_simulation(seed, Scenario::DeposedLeader, None).unwrap();
     }
 }
 
@@ -89,6 +108,14 @@ fn assert_fault_is_caught_in(scenario: Scenario, fault: PlantedFault, expected_m
     assert!(failures.any(|failure| failure.message.contains(expected_message)), "{fault:?} was not caught");
 }
 
+fn assert_fault_is_caught_by_every_seed(scenario: Scenario, fault: PlantedFault, expected_messages: &[&str]) {
+    for seed in 0..3 {
+        let failure = run_simulation(seed, scenario, Some(fault)).err();
+        let message = failure.unwrap_or_else(|| panic!("seed {seed} did not catch {fault:?}")).message;
+        assert!(expected_messages.iter().any(|expected| message.contains(expected)), "seed {seed}: {message}");
+    }
+}
+
 #[test]
 fn acknowledging_before_the_sync_is_caught() {
     assert_fault_is_caught(PlantedFault::AcknowledgeBeforeSync, "lost record");
@@ -121,7 +148,22 @@ fn reading_from_a_deposed_log_leader_is_caught() {
 
 #[test]
 fn taking_sequence_values_from_a_deposed_log_leader_is_caught() {
-    assert_fault_is_caught(PlantedFault::TakeValuesFromDeposedLeader, "descending sequence");
+    let fault = PlantedFault::TakeValuesFromDeposedLeader;
+    assert_fault_is_caught_by_every_seed(Scenario::DeposedLeader, fault, &["descending sequence"]);
+}
+
+#[test]
+fn omitting_recovered_locks_is_caught() {
+    assert_fault_is_caught_by_every_seed(Scenario::LockRecovery, PlantedFault::OmitRecoveredLocks, TWO_HOLDER_MESSAGES);
+}
+
+#[test]
+fn accepting_a_lock_report_after_the_first_grant_is_caught() {
+    assert_fault_is_caught_by_every_seed(
+        Scenario::LockRecovery,
+        PlantedFault::AcceptLateLockReport,
+        TWO_HOLDER_MESSAGES,
+    );
 }
 
 #[test]

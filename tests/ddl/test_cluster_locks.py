@@ -199,7 +199,8 @@ def test_locks_of_a_paused_node_are_released(cluster: Cluster):
         assert second.execute("TABLE guarded").fetchall() == [(1,)]
 
 
-def test_write_fails_after_a_failover_took_the_advisory_lock(cluster: Cluster):
+def test_write_fails_after_a_failover_took_the_advisory_lock(start_cluster):
+    cluster = start_cluster({"settings.lock_recovery": False})
     with cluster.connect_postgres() as connection:
         connection.execute("CREATE TABLE protected (id int); SELECT pg_advisory_lock(1)")
         cluster.restart_node(*cluster.get_node_names("pageserver"))
@@ -211,8 +212,9 @@ def test_write_fails_after_a_failover_took_the_advisory_lock(cluster: Cluster):
         assert connection.execute("TABLE protected").fetchall() == [(2,)]
 
 
-def test_commit_fails_if_a_failover_takes_the_advisory_lock_during_it(cluster: Cluster):
+def test_commit_fails_if_a_failover_takes_the_advisory_lock_during_it(start_cluster):
     """The commit waits for an uncommitted duplicate, and meanwhile the owner of an advisory lock restarts."""
+    cluster = start_cluster({"settings.lock_recovery": False})
     with open_sessions(cluster, 0, 1) as (first, second):
         first.run_checked("CREATE TABLE protected (id int PRIMARY KEY)")
         second.run_checked("BEGIN; INSERT INTO protected VALUES (1)")

@@ -202,7 +202,8 @@ def test_inserts_do_not_wait_for_the_output_of_a_compaction(start_replica_pair):
     assert cluster.query("SELECT count(*) FROM items") == [(2005,)]
 
 
-def test_locks_of_a_paused_owner_are_void(cluster):
+def test_locks_of_a_paused_owner_are_void_without_lock_recovery(start_cluster):
+    cluster = start_cluster({"settings.lock_recovery": False})
     create_items(cluster)
     insert_items(cluster, range(SPREAD_ID_COUNT))
     holders = [cluster.connect_postgres(autocommit=False) for _ in range(SPREAD_ID_COUNT)]

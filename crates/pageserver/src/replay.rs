@@ -144,6 +144,10 @@ impl Replayer {
             return commits.len();
         }
         let (lsn, record) = &records[0];
+        if let Record::AssignShards(assignments) = record {
+            let layout = &self.control.layout;
+            self.server.update_locks(|locks| locks.begin_recovery(&self.process, layout, *lsn, assignments));
+        }
         self.control.apply(*lsn, record);
         if let Record::Commit(commit) = record {
             self.apply_catalog_changes(commit);

@@ -193,6 +193,13 @@ impl Server {
                 self.update_locks(|locks| locks.release_locks(&request));
                 responder.send(Ok(()));
             }
+            PageRequest::RecoverLocks(request, responder) => {
+                responder.send(Ok(self.update_locks(|locks| locks.recover_locks(&request))));
+            }
+            PageRequest::EndTransactions(request, responder) => {
+                self.update_locks(|locks| request.transactions.iter().for_each(|&id| locks.apply_outcome(id)));
+                responder.send(Ok(()));
+            }
             PageRequest::PollLockConflicts(request, responder) => self.update_locks(|locks| {
                 request
                     .resolutions
@@ -336,6 +343,10 @@ pub fn get_required_lsn(request: &PageRequest) -> Lsn {
         }
         PageRequest::ReserveKeys(request, _) => Lsn(request.transaction.session.0),
         PageRequest::Release(request, _) => Lsn(request.transaction.session.0),
+        PageRequest::RecoverLocks(request, _) => {
+            request.changes.iter().map(|change| Lsn(change.epoch.0)).max().unwrap_or_default()
+        }
+        PageRequest::EndTransactions(request, _) => request.min_lsn,
         _ => Lsn::ZERO,
     }
 }
@@ -347,7 +358,9 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::Lock(_, responder) => responder.send(Err(error)),
         PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
         PageRequest::ReserveKeys(_, responder) => responder.send(Err(error)),
+        PageRequest::RecoverLocks(_, responder) => responder.send(Err(error)),
         PageRequest::Release(_, responder)
+        | PageRequest::EndTransactions(_, responder)
         | PageRequest::ReleaseLockEarly(_, responder)
         | PageRequest::PurgeLayers(_, responder)
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),

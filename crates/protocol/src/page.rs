@@ -34,6 +34,8 @@ define_service! {
         PurgeLayers -> (),
         PollLockConflicts -> Vec<LockConflict>,
         LocateVersions -> Vec<Option<VersionLocation>>,
+        RecoverLocks -> RecoveredLocks,
+        EndTransactions -> (),
     }
 }
 
@@ -335,6 +337,53 @@ pub struct Release {
     /// A lock that a later request has asked for again stays.
     /// `None` ends the transaction.
     pub request_numbers: Option<std::ops::RangeInclusive<u32>>,
+}
+
+/// Reports all locks that `session` holds in shards whose owner has changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoverLocks {
+    pub session: SessionId,
+    pub changes: Vec<EpochChange>,
+    pub transactions: Vec<HeldLocks>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EpochChange {
+    pub shard: ShardId,
+    /// The last epoch under which the session is known to have held its locks.
+    pub previous_epoch: Epoch,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldLocks {
+    pub transaction: TransactionId,
+    /// In the order of their request numbers.
+    pub rows: Vec<HeldRow>,
+    pub ranges: Vec<ValidateReads>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldRow {
+    pub table: TableId,
+    pub key: SmallVec<[u8; 16]>,
+    pub mode: LockMode,
+    pub request_number: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecoveredLocks {
+    /// The reported epochs that are current at this server.
+    pub epochs: ShardEpochs,
+    /// The session's locks in these shards are held under `epochs`. Those in the other shards of `epochs` are lost.
+    pub recovered_shards: ShardSet,
+}
+
+/// Releases the locks of reported transactions that have ended. `min_lsn` covers their commits, and is applied first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndTransactions {
+    pub transactions: Vec<TransactionId>,
+    pub min_lsn: Lsn,
 }
 
 /// Waits until the published watermark reaches `lsn`, raises the eviction horizon to it, and drops every cache.

@@ -14,7 +14,7 @@ use crate::record::{
     CatalogChange, Lease, LeaseHolder, SequenceDefinition, SequenceRange, SequenceState, SingletonRole, Watermark,
 };
 use crate::schema::IndexCoverage;
-pub use crate::session::{Session, SlotOutcome};
+pub use crate::session::{FencedSessions, Session, SlotOutcome};
 use crate::versions::{check_readable_version, deserialize_since};
 use crate::{
     ClusterIdentity, ClusterVersion, Column, Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result,
@@ -75,6 +75,8 @@ pub struct ControlState {
     /// [`Commit::unix_us`] of the commit at `commit_lsn`.
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub commit_unix_us: u64,
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub fenced_sessions: FencedSessions,
 }
 
 /// Which process serves what.
@@ -146,6 +148,9 @@ impl ControlState {
             return reject(error);
         }
         match record {
+            Record::Commit(commit) if !self.sessions.contains_key(&commit.transaction.session) => {
+                ValidationOutcome::Reply(self.fenced_sessions.get_outcome(commit.transaction))
+            }
             Record::Commit(commit) => self.validate_transaction(commit.transaction, || self.validate_commit(commit)),
             Record::Intent(intent) => self.validate_transaction(intent.transaction, || self.validate_intent(intent)),
             Record::Abort { transaction, .. } => self.validate_transaction(*transaction, || ValidationOutcome::Append),
@@ -194,7 +199,6 @@ impl ControlState {
         validate_record: impl FnOnce() -> ValidationOutcome,
     ) -> ValidationOutcome {
         let Some(session) = self.sessions.get(&transaction.session) else {
-            // The fence discarded the session's outcomes, so an earlier attempt may have committed.
             return ValidationOutcome::Reply(Err(error!(SessionFenced, "session {} is fenced", transaction.session)));
         };
         match session.get_outcome(transaction.slot) {
@@ -220,6 +224,12 @@ impl ControlState {
         }
         for &(shard, epoch) in &commit.lock_epochs {
             if epoch != Epoch::NO_GRANT && self.layout.shards[shard.to_index()].epoch != epoch {
+                if commit.validation_set.as_ref().is_some_and(|validation_set| validation_set.can_renew_epochs) {
+                    return ValidationOutcome::Reply(Err(error!(
+                        StaleEpoch,
+                        "epoch {epoch} of shard {shard} has ended"
+                    )));
+                }
                 return abort(error!(SerializationFailure, "locks were lost: the owner of shard {shard} changed"));
             }
         }
@@ -405,7 +415,9 @@ impl ControlState {
                 self.sessions.insert(SessionId(lsn.0), session);
             }
             Record::FenceSession(session) => {
-                self.sessions.remove(session);
+                if let Some(state) = self.sessions.remove(session) {
+                    self.fenced_sessions.insert_session(*session, &state);
+                }
                 self.open_intents.retain(|transaction, _| transaction.session != *session);
                 self.leases.retain(|holder, _| holder.get_session() != Some(*session));
                 self.lease_versions.remove(&Some(*session));

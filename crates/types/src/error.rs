@@ -54,6 +54,8 @@ pub enum ErrorKind {
     WrongCluster,
     /// The bucket holds a cluster that was restored from this one, which therefore serves no transactions.
     ClusterFenced,
+    /// A commit names a lock epoch that has ended. The transaction is still undecided.
+    StaleEpoch,
 }
 
 impl ErrorKind {
@@ -61,7 +63,7 @@ impl ErrorKind {
     pub fn get_sqlstate(self) -> &'static str {
         match self {
             Self::Unavailable | Self::WrongNode | Self::Stale | Self::WrongCluster | Self::ClusterFenced => "58000",
-            Self::SerializationFailure | Self::SessionFenced | Self::Overloaded => "40001",
+            Self::SerializationFailure | Self::SessionFenced | Self::StaleEpoch | Self::Overloaded => "40001",
             Self::Deadlock => "40P01",
             Self::LockNotAvailable | Self::KeyInTransition => "55P03",
             Self::Canceled => "57014",

@@ -84,7 +84,7 @@ impl Cluster {
         self.wait_until("commits", FAILOVER_TIMEOUT_MS, |cluster| count_commits(cluster) >= expected_count).await;
     }
 
-    async fn wait_until(&self, description: &str, timeout_ms: u64, predicate: impl Fn(&Self) -> bool) {
+    pub(super) async fn wait_until(&self, description: &str, timeout_ms: u64, predicate: impl Fn(&Self) -> bool) {
         let deadline_us = self.world.get_now_us() + timeout_ms * 1000;
         while !predicate(self) {
             assert!(self.world.get_now_us() < deadline_us, "timeout after {timeout_ms} ms waiting for {description}");
@@ -92,18 +92,18 @@ impl Cluster {
         }
     }
 
-    fn find_leader(&self) -> Option<NodeName> {
+    pub(super) fn find_leader(&self) -> Option<NodeName> {
         let mut processes = self.log_processes.iter();
         processes.find(|(_, process)| process.borrow().node.get_consensus().is_leader()).map(|(name, _)| name.clone())
     }
 
-    fn list_lock_owners(&self) -> Vec<NodeName> {
+    pub(super) fn list_lock_owners(&self) -> Vec<NodeName> {
         let model = self.world.model.borrow();
         let placements = model.get_control_state().layout.shards.iter();
         placements.filter_map(|placement| Some(placement.owner.as_ref()?.node.clone())).collect()
     }
 
-    fn count_owned_shards(&self, node: &NodeName) -> usize {
+    pub(super) fn count_owned_shards(&self, node: &NodeName) -> usize {
         self.list_lock_owners().iter().filter(|owner| *owner == node).count()
     }
 }

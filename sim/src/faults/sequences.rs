@@ -10,6 +10,8 @@ use crate::message::Request;
 
 /// Longer than the silence after which a page server's shards are copied elsewhere.
 const LONG_OUTAGE_MS: u64 = 33_000;
+/// In a single round, the old leader may have used up its reserved values.
+const DEPOSED_LEADER_ROUND_COUNT: usize = 3;
 const LONG_TRANSACTION_COUNT: u64 = 10;
 
 impl Cluster {
@@ -23,6 +25,28 @@ impl Cluster {
         self.operator.sleep_ms(2500).await;
         world.network.borrow_mut().cut_links.retain(|(from, to)| !(victims.contains(from) && victims.contains(to)));
         self.operator.sleep_ms(2000).await;
+    }
+
+    /// Pauses the leader and all clients but one, until that one has used sequence values of the next leader. On their
+    /// return the clients still address the old leader, which has not heard of its successor.
+    pub async fn expose_deposed_leader(&mut self) {
+        let world = self.world.clone();
+        self.start_machines("");
+        for _ in 0..DEPOSED_LEADER_ROUND_COUNT {
+            self.operator.sleep_ms(3000).await;
+            let leader = self.find_leader().expect("a leader is elected without faults");
+            let mut victims = world.list_machines("client");
+            victims[0] = leader.clone();
+            victims.iter().for_each(|name| world.machines[name].set_paused(true));
+            self.isolate_machine(&leader, "log");
+            self.isolate_machine(&leader, "client-0");
+            let expected_count = world.model.borrow().get_event_count("sequence grants") + 10;
+            let has_grants = |_: &Self| world.model.borrow().get_event_count("sequence grants") >= expected_count;
+            self.wait_until("sequence grants of the next leader", 10_000, has_grants).await;
+            victims.iter().for_each(|name| world.machines[name].set_paused(false));
+            self.operator.sleep_ms(1000).await;
+            self.heal_faults();
+        }
     }
 
     /// Cuts off every page server. The first to go is the first to return, and so was left without a successor.

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -15,7 +16,8 @@ use waterline_protocol::transport::Responder;
 use waterline_types::{ControlState, Lsn, ProcessId, Record, RowVersion, SessionId, ShardId};
 
 use super::row_store::RowStore;
-use crate::message::Request;
+use crate::PlantedFault;
+use crate::message::{HEARTBEAT_INTERVAL_MS, Request};
 use crate::model::{Account, Accounts, Replica};
 use crate::world::{Host, Inbox};
 
@@ -40,8 +42,12 @@ pub fn start_page_server(host: Host, mut inbox: Inbox, layer_directory: Rc<TempD
             let closed_shards = heartbeat_server.borrow_mut().locks.close_idle_shards();
             let ready_shards = ShardId::iter_all().filter(|&shard| !closed_shards.contains(shard)).collect();
             let applied_lsn = heartbeat_server.borrow().replica.control.lsn;
-            heartbeat_host.send_heartbeat(&process, Role::Pageserver, applied_lsn, ready_shards).await;
+            let blocking_sessions = heartbeat_server.borrow().locks.list_blocking_sessions();
+            heartbeat_host
+                .send_heartbeat(&process, Role::Pageserver, applied_lsn, ready_shards, blocking_sessions)
+                .await;
             heartbeat_server.borrow_mut().deferred_requests.clear();
+            heartbeat_server.borrow_mut().locks.expire_recoveries(Duration::from_millis(HEARTBEAT_INTERVAL_MS));
         }
     });
     host.spawn_task(replay_log(host.clone(), server.clone(), layer_directory));
@@ -96,6 +102,9 @@ impl PageServer {
 
     fn apply_record(&mut self, lsn: Lsn, record: &Record) {
         let is_tiered = lsn <= self.replica.control.lsn;
+        if let (Record::AssignShards(assignments), false) = (record, is_tiered) {
+            self.locks.begin_recovery(&self.process, &self.replica.control.layout, lsn, assignments);
+        }
         self.replica.apply_record(lsn, record);
         if let Some(row_store) = &mut self.row_store {
             row_store.apply_record(lsn, record, &self.replica.control).expect("the row store applies every record");
@@ -142,6 +151,23 @@ impl PageServer {
             }
             PageRequest::Release(release, responder) => {
                 self.locks.release_locks(&release);
+                responder.send(Ok(()));
+            }
+            PageRequest::RecoverLocks(mut request, responder) => {
+                if self.host.world.planted_fault == Some(PlantedFault::OmitRecoveredLocks) {
+                    request.transactions.clear();
+                }
+                let mut reply = self.locks.recover_locks(&request);
+                if self.host.world.planted_fault == Some(PlantedFault::AcceptLateLockReport) {
+                    reply.recovered_shards = reply.epochs.iter().map(|&(shard, _)| shard).collect();
+                }
+                if !request.transactions.is_empty() && !reply.recovered_shards.is_empty() {
+                    self.host.world.model.borrow_mut().count_event("recovered locks");
+                }
+                responder.send(Ok(reply));
+            }
+            PageRequest::EndTransactions(request, responder) => {
+                request.transactions.iter().for_each(|&id| self.locks.apply_outcome(id));
                 responder.send(Ok(()));
             }
             PageRequest::ReserveKeys(request, responder) => responder.send(self.locks.reserve_keys(&request)),

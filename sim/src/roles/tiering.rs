@@ -119,7 +119,9 @@ pub fn start_tiering(host: Host, files: Rc<TargetStore>) {
     let (heartbeat_host, heartbeat_process) = (host.clone(), process.clone());
     host.spawn_task(async move {
         loop {
-            heartbeat_host.send_heartbeat(&heartbeat_process, Role::Metadata, Lsn::ZERO, ShardSet::EMPTY).await;
+            heartbeat_host
+                .send_heartbeat(&heartbeat_process, Role::Metadata, Lsn::ZERO, ShardSet::EMPTY, Vec::new())
+                .await;
         }
     });
     host.clone().spawn_task(async move {

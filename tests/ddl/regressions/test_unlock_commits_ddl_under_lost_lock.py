@@ -12,6 +12,11 @@ STATEMENTS = [
 ]
 
 
+@pytest.fixture
+def cluster(start_cluster) -> Cluster:
+    return start_cluster({"settings.lock_recovery": False})
+
+
 def run_ddl_after_failover(cluster: Cluster, statements: list[str]) -> list[str]:
     with open_sessions(cluster, 0, 1) as (holder, contender):
         holder.run_checked("SELECT pg_advisory_lock(0)")

@@ -8,6 +8,11 @@ from harness.sessions import open_sessions
 QUERY = "SELECT id, status FROM orders WHERE status = 'refunded'"
 
 
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster) -> Cluster:
+    return start_shared_cluster({"settings.lock_recovery": False})
+
+
 def read_after_failover(cluster: Cluster, first_statement: str) -> str:
     with open_sessions(cluster, 0, 1) as (holder, refunder):
         holder.run_checked("CREATE TABLE orders (id int PRIMARY KEY, status text); CREATE INDEX ON orders (status)")

@@ -30,8 +30,14 @@ def check_refunds_after_failover(cluster: Cluster, ending: list[str]) -> None:
 
 
 def test_lost_lock_fails_write_with_unlock_before_commit(start_cluster):
-    check_refunds_after_failover(start_cluster(computes=2), [f"SELECT pg_advisory_unlock({LOCK_KEY})", "COMMIT"])
+    check_refunds_after_failover(
+        start_cluster({"settings.lock_recovery": False}, computes=2),
+        [f"SELECT pg_advisory_unlock({LOCK_KEY})", "COMMIT"],
+    )
 
 
 def test_lost_lock_fails_write_with_unlock_after_commit_control(start_cluster):
-    check_refunds_after_failover(start_cluster(computes=2), ["COMMIT", f"SELECT pg_advisory_unlock({LOCK_KEY})"])
+    check_refunds_after_failover(
+        start_cluster({"settings.lock_recovery": False}, computes=2),
+        ["COMMIT", f"SELECT pg_advisory_unlock({LOCK_KEY})"],
+    )

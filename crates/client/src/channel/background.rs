@@ -53,12 +53,16 @@ impl Channel {
     }
 
     pub(super) async fn finish_locks(&mut self) -> Result<Reply> {
-        let (_, transaction) = self.get_or_begin_transaction();
+        let (client, transaction) = self.get_or_begin_transaction();
         let Some(task) = transaction.background.locks.take() else { return Ok(Reply::AttemptFailed) };
         let Ok(Ok(Grant { epochs, versions, applied_lsn, .. })) = task.await else {
             return Ok(Reply::AttemptFailed);
         };
-        transaction.record_epochs(&epochs).map(|()| Reply::Locked { versions, applied_lsn, has_waited: false })
+        transaction.record_granted_epochs(client, &epochs).map(|()| Reply::Locked {
+            versions,
+            applied_lsn,
+            has_waited: false,
+        })
     }
 
     /// A failure is reported by a later intent or by the commit.

@@ -10,9 +10,9 @@ use waterline_protocol::page::Release;
 use waterline_types::{Result, ShardSet, error};
 
 use super::commit::ROLLBACK_WAIT;
-use super::locks::check_epochs;
 use super::releases::send_release;
 use super::{Channel, OpenTransaction};
+use crate::Client;
 use crate::request::{LockDependency, Reply};
 
 impl Channel {
@@ -20,14 +20,14 @@ impl Channel {
         let (client, transaction) = self.get_or_begin_transaction();
         // The commit would fail anyway. With current routes, the error names the cause.
         client.fetch_read_position().await?;
-        let epochs = transaction.granted_epochs.iter().copied().filter(|&(shard, _)| shards.contains(shard)).collect();
         let session = transaction.id.session;
         if session != client.0.session.get_id() {
             return Err(error!(SessionFenced, "session {session} was fenced"));
         }
         transaction.delayed_releases.get_or_insert_default();
-        check_epochs(&client.0.router, &epochs)
-            .map(|()| Reply::LockDependency(LockDependency { holder: transaction.id, epochs }))
+        transaction.advance_epochs(client, |shard| shards.contains(shard)).await?;
+        let epochs = transaction.granted_epochs.iter().copied().filter(|&(shard, _)| shards.contains(shard)).collect();
+        Ok(Reply::LockDependency(LockDependency { holder: transaction.id, epochs }))
     }
 
     pub(super) fn require_locks(&mut self, proof: LockDependency) -> Result<Reply> {
@@ -74,11 +74,11 @@ impl Channel {
 
 impl OpenTransaction {
     /// The log accepts a commit only while its session and its epochs are current, so it checks the proof too.
-    pub(super) fn adopt_required_locks(&mut self) -> Result<()> {
-        let Some(proof) = self.required_locks.take() else { return Ok(()) };
+    pub(super) fn adopt_required_locks(&mut self, client: &Client) -> Result<()> {
+        let Some(proof) = &self.required_locks else { return Ok(()) };
         if proof.holder.session != self.id.session {
             return Err(error!(SessionFenced, "locks were lost: session {} was fenced", proof.holder.session));
         }
-        self.record_epochs(&proof.epochs)
+        self.record_granted_epochs(client, &proof.epochs.clone())
     }
 }

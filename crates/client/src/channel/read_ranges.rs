@@ -4,7 +4,6 @@ use waterline_protocol::page::{ReadValidation, SERIALIZATION_MESSAGE, ValidateRe
 use waterline_types::{KeyRange, Lsn, Result, SessionId, ShardSet, TableId, error};
 
 use super::Channel;
-use super::locks::check_epochs;
 use crate::cluster::{RangeScan, Target};
 use crate::request::{ReadSet, Reply, ScanSpec};
 use crate::{Client, RowBatch, ScanOptions};
@@ -34,9 +33,10 @@ impl Channel {
                 exempt_sessions: exempt_sessions.to_vec(),
             }
         };
-        let accept_reply = |_: &ShardSet, reply: ReadValidation| {
+        let accept_reply = |group: &ShardSet, reply: ReadValidation| {
             is_below_horizon |= reply.is_below_horizon;
-            check_epochs(router, &reply.epochs).and_then(|()| transaction.record_epochs(&reply.epochs))
+            router.get_lock_registry().record_ranges(build_request(group), &reply.epochs)?;
+            transaction.record_granted_epochs(client, &reply.epochs)
         };
         router.call_shards(shards, Target::LockOwner, build_request, accept_reply).await?;
         Ok(is_below_horizon)

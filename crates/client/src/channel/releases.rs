@@ -21,6 +21,8 @@ pub(super) struct PendingRelease {
 }
 
 pub(super) async fn send_release(router: &Router, shards: ShardSet, release: &Release) -> Result<()> {
+    let request_numbers = release.request_numbers.clone().unwrap_or(0..=u32::MAX);
+    router.get_lock_registry().remove_requests(release.transaction, &request_numbers);
     router.call_shards(shards, Target::LockOwner, |_| release.clone(), |_, ()| Ok(())).await
 }
 

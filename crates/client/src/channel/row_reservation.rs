@@ -50,7 +50,7 @@ impl Channel {
                     valid_lsn: applied_lsn,
                 });
             }
-            transaction.record_epochs(&epochs)
+            transaction.record_unrecoverable_epochs(client, &epochs)
         };
         router.call_shards(ShardSet::from_iter([shard]), Target::LockOwner, build_request, accept_reply).await
     }

@@ -11,7 +11,7 @@ use waterline_protocol::log::{HEARTBEAT_INTERVAL, SessionHeartbeat};
 use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId};
 
-use super::Router;
+use super::{LockRegistry, Router};
 
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -23,6 +23,7 @@ pub(crate) struct Session {
     /// Held while a fenced session is replaced.
     replacement_lock: tokio::sync::Mutex<()>,
     slots: Mutex<SlotPool>,
+    pub lock_registry: LockRegistry,
 }
 
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub(crate) struct Slot {
 }
 
 impl Session {
-    pub async fn open(log: Arc<LogClient>, name: &str) -> Result<Self> {
+    pub async fn open(log: Arc<LogClient>, name: &str, lock_registry: LockRegistry) -> Result<Self> {
         let backup_heartbeat = BackupHeartbeat::spawn_thread(&log)?;
         let session = Self {
             log,
@@ -59,6 +60,7 @@ impl Session {
             id: AtomicU64::new(0),
             replacement_lock: Default::default(),
             slots: Mutex::default(),
+            lock_registry,
         };
         session.register().await?;
         Ok(session)
@@ -91,6 +93,7 @@ impl Session {
     }
 
     pub fn release_slot(&self, slot: Slot) {
+        self.lock_registry.end_transaction(self.get_last_transaction(&slot));
         let mut pool = self.slots.lock();
         pool.users[slot.index as usize] = None;
         pool.free_slots.push(slot);
@@ -161,6 +164,10 @@ impl Session {
 
     pub fn begin_transaction(&self, slot: &mut Slot) -> TransactionId {
         slot.last_sequence += 1;
+        self.get_last_transaction(slot)
+    }
+
+    fn get_last_transaction(&self, slot: &Slot) -> TransactionId {
         TransactionId { session: self.get_id(), slot: slot.index, sequence: slot.last_sequence }
     }
 

@@ -29,6 +29,7 @@ impl<T> LockTable<T> {
             let busy_shards: ShardSet = rows
                 .chain(ranges)
                 .chain(revoked_shards)
+                .chain(self.recoveries.blocked_shards.iter())
                 .chain(targets.map(|target| ShardId::for_key(&target.key)))
                 .collect();
             let is_idle = |shard: &ShardId| self.epochs[shard.to_index()].is_some() && !busy_shards.contains(*shard);

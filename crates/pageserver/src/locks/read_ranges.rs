@@ -1,7 +1,7 @@
 //! Shared locks on key ranges, which exclude writers.
 
 use waterline_protocol::page::{LockMode, SERIALIZATION_MESSAGE, ShardEpochs, ValidateReads, get_commit_lock_table};
-use waterline_types::{KeyRange, Result, ShardId, TableId, TransactionId, error};
+use waterline_types::{KeyRange, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
 
 use super::holders::get_min_holder;
 use super::range_lock::RangeLock;
@@ -11,15 +11,34 @@ fn is_exempt(request: &ValidateReads, writer: TransactionId) -> bool {
     writer == request.transaction || request.exempt_sessions.contains(&writer.session)
 }
 
+fn is_single_key(range: &KeyRange) -> bool {
+    range.end.strip_prefix(&range.start[..]) == Some(&[0])
+}
+
 impl<T> LockTable<T> {
+    /// Takes the locks in `shards` that a previous owner has granted for `request`.
+    pub(super) fn install_read_ranges(&mut self, request: &ValidateReads, shards: &ShardSet) {
+        let request = &ValidateReads { shards: request.shards.intersect(shards), ..request.clone() };
+        for (table, range) in request.ranges.iter().filter(|(_, range)| !range.is_empty()) {
+            let lock_table = get_commit_lock_table(*table);
+            if request.snapshot_lsn == Lsn::MAX {
+                self.insert_read_range(request, *table, range, Vec::new());
+            } else if !is_single_key(range) {
+                self.insert_read_range(request, lock_table, range, Vec::new());
+            } else if request.shards.contains(ShardId::for_key(&range.start)) {
+                let row = RowLock::new(lock_table, &range.start, LockMode::Share, request.request_number);
+                self.insert_row_lock(request.transaction, row);
+            }
+        }
+    }
+
     /// Locks the ranges of `request`, or fails if another transaction is committing a write in one.
     pub fn lock_read_ranges(&mut self, request: &ValidateReads) -> Result<ShardEpochs> {
         let ValidateReads { transaction: id, request_number, ref shards, .. } = *request;
         self.admit_request(id, request_number, shards)?;
         for (table, range) in request.ranges.iter().filter(|(_, range)| !range.is_empty()) {
             let lock_table = get_commit_lock_table(*table);
-            let is_single_key = range.end.strip_prefix(&range.start[..]) == Some(&[0]);
-            let is_locked = if is_single_key {
+            let is_locked = if is_single_key(range) {
                 let row = RowLock::new(lock_table, &range.start, LockMode::Share, request_number);
                 !shards.contains(row.shard) || self.try_lock_row(id, row).is_ok()
             } else if !self.has_committing_writer(request, lock_table, range) {

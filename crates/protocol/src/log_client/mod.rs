@@ -185,13 +185,18 @@ impl LogClient {
     /// If a commit with writes fails with `DiskFull`, the log may have no record of it. It can never commit, but the
     /// caller must release its locks, and must not submit it again.
     pub async fn submit(&self, record: Record) -> Result<SubmitResponse> {
+        self.submit_and_return_record(record).await.0
+    }
+
+    /// Like `submit`, for a caller that may change the record and submit it again.
+    pub async fn submit_and_return_record(&self, record: Record) -> (Result<SubmitResponse>, Record) {
         let (request, deadline) = (SubmitOnce(record), Instant::now() + self.retry_timeout);
         match self.call_node(self.directory.get_leader_index(), &request, deadline).await {
             Err(error) if error.is_retryable() => {
-                let timeout = deadline.saturating_duration_since(Instant::now());
-                self.call_leader_with_timeout(&Submit(request.0), timeout).await
+                let (request, timeout) = (Submit(request.0), deadline.saturating_duration_since(Instant::now()));
+                (self.call_leader_with_timeout(&request, timeout).await, request.0)
             }
-            result => result,
+            result => (result, request.0),
         }
     }
 

@@ -48,22 +48,27 @@ impl<'a> Backend<'a> {
         loop {
             let max_delay_ms = if world.scenario == Scenario::HotRow { 2 } else { 60 };
             tokio::time::sleep(Duration::from_millis(world.draw_number(1..max_delay_ms))).await;
-            self.attempt = Attempt { start_lsn: world.model.borrow().get_lsn(), ..Attempt::default() };
-            self.has_position = false;
-            // The timeout cancels the transaction at any point, its commit included.
             let long_transaction = world.long_transactions.borrow_mut().pop();
-            let result = match long_transaction {
-                Some((account, duration)) => {
-                    tokio::time::timeout(duration + TRANSACTION_TIMEOUT, self.run_long_transaction(account, duration))
-                        .await
-                }
-                None => tokio::time::timeout(TRANSACTION_TIMEOUT, self.run_transaction()).await,
-            };
-            let result = result.unwrap_or_else(|_| Err(error!(OutcomeUnknown, "timeout of {TRANSACTION_TIMEOUT:?}")));
-            world.model.borrow_mut().check_outcome(&self.attempt, &result);
-            if result.is_err() {
-                self.transaction.rollback().await.expect("a rollback continues in the background");
+            self.run_and_check_transaction(long_transaction).await;
+        }
+    }
+
+    /// `long_transaction` is the account to update and the time until the commit. `None` runs a random transaction.
+    pub async fn run_and_check_transaction(&mut self, long_transaction: Option<(u64, Duration)>) {
+        let world = self.world;
+        self.attempt = Attempt { start_lsn: world.model.borrow().get_lsn(), ..Attempt::default() };
+        self.has_position = false;
+        // The timeout cancels the transaction at any point, its commit included.
+        let result = match long_transaction {
+            Some((account, duration)) => {
+                tokio::time::timeout(duration + TRANSACTION_TIMEOUT, self.run_long_transaction(account, duration)).await
             }
+            None => tokio::time::timeout(TRANSACTION_TIMEOUT, self.run_transaction()).await,
+        };
+        let result = result.unwrap_or_else(|_| Err(error!(OutcomeUnknown, "timeout of {TRANSACTION_TIMEOUT:?}")));
+        world.model.borrow_mut().check_outcome(&self.attempt, &result);
+        if result.is_err() {
+            self.transaction.rollback().await.expect("a rollback continues in the background");
         }
     }
 

@@ -8,7 +8,9 @@ mod sales;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use object_store::memory::InMemory;
 use waterline_client::Client;
 use waterline_columnar::ColumnStore;
@@ -18,6 +20,7 @@ use waterline_types::{Column, ColumnType, Commit, Record, SessionId, TableDescri
 
 use self::backend::Backend;
 use self::ordered_sequence::{CREATE_SEQUENCE, check_sequence_values};
+use crate::Scenario;
 use crate::model::TABLE;
 use crate::world::{Host, World};
 
@@ -74,8 +77,28 @@ pub fn start_client(host: Host) {
         };
         let free_ids = sales::FreeIds::default();
         let backends = (0..BACKEND_COUNT).map(|_| Backend::new(world, &client, &free_ids).run_transactions());
-        futures::join!(join_all(backends), check_read_positions(world, &client), check_sequence_values(world, &client));
+        futures::join!(
+            join_all(backends),
+            check_read_positions(world, &client),
+            check_sequence_values(world, &client),
+            run_directed_transactions(&host, &client, &free_ids)
+        );
     });
+}
+
+async fn run_directed_transactions(host: &Host, client: &Client, free_ids: &sales::FreeIds) {
+    let mut transactions = FuturesUnordered::new();
+    if host.world.scenario != Scenario::LockRecovery {
+        return;
+    }
+    loop {
+        for update in host.world.directed_transactions.borrow_mut().remove(&host.name).unwrap_or_default() {
+            let mut backend = Backend::new(&host.world, client, free_ids);
+            transactions.push(async move { backend.run_and_check_transaction(Some(update)).await });
+        }
+        let mut endless_stream = transactions.by_ref().chain(futures::stream::pending());
+        let _ = tokio::time::timeout(Duration::from_millis(50), endless_stream.next()).await;
+    }
 }
 
 async fn check_read_positions(world: &World, client: &Client) {
