@@ -12,6 +12,7 @@ use crate::pg::local::BackendLocal;
 
 static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c"gateway.sock"));
 static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
+static STATEMENT_CACHE_KIB: GucSetting<i32> = GucSetting::<i32>::new(8 * 1024);
 static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(1_000_000);
 static IS_POOLED: GucSetting<bool> = GucSetting::<bool>::new(false);
 static IS_DEFERRED_COMMIT_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
@@ -44,6 +45,16 @@ pub unsafe fn define_settings() {
         c"Writes beyond it go to temporary files until the commit.",
         &TRANSACTION_MEMORY_KIB,
         64,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::UNIT_KB,
+    );
+    GucRegistry::define_int_guc(
+        c"waterline.statement_cache_size",
+        c"Memory of each backend for the analysis and plans of unprepared statements.",
+        c"0 turns the cache off.",
+        &STATEMENT_CACHE_KIB,
+        0,
         i32::MAX,
         GucContext::Userset,
         GucFlags::UNIT_KB,
@@ -267,6 +278,10 @@ pub fn is_input_lookahead_enabled() -> bool {
 
 pub fn is_executor_reuse_enabled() -> bool {
     IS_EXECUTOR_REUSE_ENABLED.get()
+}
+
+pub fn get_statement_cache_bytes() -> usize {
+    STATEMENT_CACHE_KIB.get() as usize * 1024
 }
 
 pub fn get_analyze_row_limit() -> u64 {

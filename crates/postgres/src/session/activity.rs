@@ -12,6 +12,7 @@ use waterline_ipc::sessions::{DatabaseCounters, SessionInfo, SessionRequest, Ses
 
 use super::login_catalog::POSTGRES_EPOCH_MICROSECONDS;
 use super::pids::{get_pid_argument, to_inet};
+use super::pool::unprepared::STUB_PREFIX;
 use super::{gateway, replace_functions};
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
@@ -152,6 +153,9 @@ unsafe fn build_session_row(session: &SessionInfo, backend_row: Option<Row>) -> 
     let is_visible = has_privileges(READ_ALL_STATS_ROLE) || has_privileges(session.role_oid);
     let mut row = backend_row.unwrap_or_else(|| build_detached_row(session, is_visible));
     row[column::PID] = Some(session.identity.session_number.into());
+    if row[column::QUERY].is_some_and(|text| ffi::get_varlena_bytes(text).starts_with(STUB_PREFIX)) {
+        row[column::QUERY] = to_text(&session.activity.query);
+    }
     if is_visible {
         row[column::BACKEND_START] = to_timestamp(session.start_time);
         row[column::SSL] = Some(session.tls.is_some().into());

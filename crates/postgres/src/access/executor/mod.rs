@@ -18,7 +18,7 @@ use waterline_transaction::LockMode;
 
 pub use self::notices::prepare_notice;
 pub use self::result_rows::discard_rows_after_duplicate;
-pub use self::reuse::forbid_reuse;
+pub use self::reuse::{forbid_reuse, get_catalog_version};
 use crate::access::{ctid, sequence, table};
 use crate::ddl;
 use crate::pg::ffi;

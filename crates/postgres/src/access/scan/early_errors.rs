@@ -88,8 +88,13 @@ pub unsafe fn postpone_error(query_context: MemoryContext, evaluate: impl FnOnce
 
 /// Runs `evaluate` in a subtransaction, and returns `None` instead of an error that the statement has caused.
 pub unsafe fn suppress_error<T>(evaluate: impl FnOnce() -> Option<T>) -> Option<T> {
-    let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
     prepare_side_effect(SideEffect::Permanent);
+    suppress_planner_error(evaluate)
+}
+
+/// Like `suppress_error`, but a speculation continues, because planning does not use storage.
+pub unsafe fn suppress_planner_error<T>(evaluate: impl FnOnce() -> Option<T>) -> Option<T> {
+    let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
     pg_sys::BeginInternalSubTransaction(std::ptr::null());
     pg_sys::MemoryContextSwitchTo(context);
     let (mut value, mut fatal_error) = (None, None);

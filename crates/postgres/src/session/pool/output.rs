@@ -8,7 +8,7 @@ use bytes::{BufMut, Bytes};
 use waterline_ipc::dispatch::{BackendEvent, MessagePosition};
 
 use super::protocol::READY_FOR_QUERY;
-use super::{checks, refusal, unnamed};
+use super::{checks, refusal, unnamed, unprepared};
 use crate::pg::local::BackendLocal;
 use crate::transaction::speculation;
 
@@ -16,6 +16,7 @@ const MAX_BUFFERED_BYTES: usize = 64 * 1024;
 const PARSE_COMPLETE: u8 = b'1';
 const BIND_COMPLETE: u8 = b'2';
 const CLOSE_COMPLETE: u8 = b'3';
+const COMMAND_COMPLETE: u8 = b'C';
 const ROW_DESCRIPTION: u8 = b'T';
 const PARAMETER_DESCRIPTION: u8 = b't';
 const NO_DATA: u8 = b'n';
@@ -193,6 +194,10 @@ pub fn find_field(body: &[u8], field_type: u8) -> &[u8] {
 }
 
 pub fn put_message(message_type: u8, body: &[u8]) {
+    let body = if message_type == COMMAND_COMPLETE { unprepared::correct_command_tag(body) } else { body };
+    if message_type == NOTICE_RESPONSE {
+        unprepared::forbid_caching();
+    }
     if message_type == NOTICE_RESPONSE
         && (!checks::are_deferred() && !crate::access::executor::prepare_notice() || !crate::ddl::record_notice(body))
     {

@@ -13,8 +13,8 @@ use std::sync::atomic::Ordering;
 use pgrx::pg_sys::{Datum, FunctionCallInfo};
 use pgrx::{pg_guard, pg_sys};
 
-use super::function_cache;
 use super::plan_settings::{self, PlanSettings};
+use super::{function_cache, unprepared};
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
 use crate::session;
@@ -57,6 +57,7 @@ pub unsafe fn install_hooks() {
     NEXT_HOOK.set((&raw mut pg_sys::post_parse_analyze_hook).replace(Some(observe_analysis)));
     plan_settings::find_list_head();
     function_cache::install_hooks();
+    unprepared::install_hooks();
 }
 
 unsafe fn discard_caches() {
@@ -70,6 +71,7 @@ unsafe fn discard_caches() {
 /// Keeps the entries that the session has made, or is making, from every other session.
 pub fn mark_private() {
     HAS_PRIVATE_PLANS.set(true);
+    unprepared::forbid_caching();
 }
 
 /// Must run when the session is about to use entries in another way than other sessions do. It then shares none.
@@ -154,9 +156,11 @@ unsafe extern "C-unwind" fn observe_analysis(
     query: *mut pg_sys::Query,
     jumble_state: *mut pg_sys::JumbleState,
 ) {
-    super::check_changed_settings();
-    super::prepare_analyzed_query(&*query);
-    if let Some(hook) = NEXT_HOOK.get() {
-        call_guarded!(hook(state, query, jumble_state));
-    }
+    unprepared::resolve_stub((*state).p_sourcetext, query, || {
+        super::check_changed_settings();
+        super::prepare_analyzed_query(&*query);
+        if let Some(hook) = NEXT_HOOK.get() {
+            call_guarded!(hook(state, query, jumble_state));
+        }
+    });
 }

@@ -47,6 +47,7 @@ pub fn prepare_prefix(prefix: Bytes, definition: Option<Bytes>) -> Bytes {
 pub unsafe fn observe_parse(position: Option<MessagePosition>) {
     let plan =
         &mut *(*PLAN_LIST_HEAD.get()).prev.byte_sub(offset_of!(CachedPlanSource, node)).cast::<CachedPlanSource>();
+    super::unprepared::complete_parse(plan);
     match position {
         None => RESTORED_DEFINITION.take().into_iter().for_each(|definition| definition.restore_columns(plan)),
         Some(position) if CStr::from_ptr((*plan.query_context).name) == c"unnamed prepared statement" => {

@@ -23,7 +23,7 @@ use crate::transaction::snapshot;
 /// An executor that has grown beyond this is freed.
 const MAX_RETAINED_BYTES: usize = 256 * 1024;
 
-/// Counts the invalidations of anything that an executor may depend on.
+/// Counts the invalidations of anything that an executor or a parse analysis may depend on.
 static CATALOG_VERSION: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 static PROHIBITION_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 
@@ -65,7 +65,7 @@ struct Executor {
 }
 
 pub unsafe fn install_hooks() {
-    use pg_sys::SysCacheIdentifier::{AGGFNOID, AUTHMEMROLEMEM, AUTHOID, CONSTROID, DATABASEOID, PROCOID, TYPEOID};
+    use pg_sys::SysCacheIdentifier::*;
     unsafe extern "C-unwind" fn invalidate_relation(_argument: Datum, _relation: Oid) {
         CATALOG_VERSION.set(CATALOG_VERSION.get() + 1);
     }
@@ -73,9 +73,16 @@ pub unsafe fn install_hooks() {
         CATALOG_VERSION.set(CATALOG_VERSION.get() + 1);
     }
     pg_sys::CacheRegisterRelcacheCallback(Some(invalidate_relation), Datum::null());
-    for cache in [AGGFNOID, AUTHMEMROLEMEM, AUTHOID, CONSTROID, DATABASEOID, PROCOID, TYPEOID] {
+    let executor_caches = [AGGFNOID, AUTHMEMROLEMEM, AUTHOID, CONSTROID, DATABASEOID, PROCOID, TYPEOID];
+    let analysis_caches =
+        [AMOPOPID, CASTSOURCETARGET, CLAOID, COLLOID, ENUMOID, NAMESPACEOID, OPEROID, TSCONFIGOID, TSDICTOID];
+    for cache in executor_caches.into_iter().chain(analysis_caches).chain([STATRELATTINH]) {
         pg_sys::CacheRegisterSyscacheCallback(cache as c_int, Some(invalidate_object), Datum::null());
     }
+}
+
+pub fn get_catalog_version() -> u64 {
+    CATALOG_VERSION.get()
 }
 
 /// Prevents the reuse of every executor that is running. A function or node in one of them keeps state for the length

@@ -1,0 +1,158 @@
+//! Decides whether a query behaves the same with a generic plan as with one that has its parameters' values.
+//!
+//! The planner evaluates the *foldable* expressions, which are immutable and depend only on constants and parameters. That raises
+//! their errors even if no row needs them, and can remove other expressions with their errors and effects.
+//!
+//! **Invariant.** A generic plan runs only if folding could remove nothing, and only after `Folding::evaluate_calls`.
+
+use std::ffi::c_void;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Node, NodeTag, Oid};
+
+use super::trees::{PlanNode, is_scalar_expression, visit_nodes};
+use crate::pg::ffi;
+use crate::transaction::catalog::{find_cached_row, get_form};
+
+const SQL_LANGUAGE_OID: u32 = 14;
+
+/// Points into the memory context that was current in `analyze`.
+#[derive(Default)]
+pub struct Folding {
+    /// The foldable expressions that apply a function to a parameter.
+    calls: Vec<*mut pg_sys::ExprState>,
+    call_context: *mut pg_sys::ExprContext,
+    /// The parameters that are operands of a condition or a computation, which a null would fold.
+    operand_numbers: Vec<i32>,
+}
+
+struct Analysis {
+    folding: Folding,
+    /// The current node is a whole column value, or an argument of a function that is not strict.
+    accepts_null: bool,
+}
+
+unsafe fn is_foldable(expression: *mut Node) -> bool {
+    use NodeTag::{T_CaseWhen, T_CoerceToDomain, T_CollateExpr, T_Const, T_List, T_NamedArgExpr, T_Param};
+    if let Some(coercion) = pgrx::is_a(expression, NodeTag::T_ArrayCoerceExpr).then_some(expression) {
+        return is_foldable((*coercion.cast::<pg_sys::ArrayCoerceExpr>()).arg.cast())
+            && !pg_sys::contain_mutable_functions(coercion);
+    }
+    let mut is_constant = !expression.is_null() && !matches!((*expression).type_, T_CaseWhen | T_List | T_NamedArgExpr);
+    visit_nodes(expression, &mut |node| {
+        is_constant &= match (*node).type_ {
+            T_Param => (*node.cast::<pg_sys::Param>()).paramkind == pg_sys::ParamKind::PARAM_EXTERN,
+            T_Const | T_List => true,
+            tag => is_scalar_expression(tag) && !matches!(tag, T_CoerceToDomain | T_CollateExpr),
+        }
+    });
+    is_constant && !pg_sys::contain_mutable_functions(expression)
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn is_immutable_procedure(function: Oid, _context: *mut c_void) -> bool {
+    function.to_u32() >= pg_sys::FirstNormalObjectId
+        && find_cached_row(pg_sys::SysCacheIdentifier::PROCOID, function).is_none_or(|tuple| {
+            let row = get_form::<pg_sys::FormData_pg_proc>(tuple);
+            row.prolang.to_u32() >= SQL_LANGUAGE_OID && row.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE
+        })
+}
+
+/// Returns whether `query` calls a user's function that the planner may run. Such a function is often immutable only in name.
+pub unsafe fn has_immutable_procedure(query: *mut pg_sys::Query) -> bool {
+    let mut is_found = false;
+    visit_nodes(query.cast(), &mut |node| {
+        is_found |= pg_sys::check_functions_in_node(node, Some(is_immutable_procedure), std::ptr::null_mut());
+    });
+    is_found
+}
+
+/// Returns whether a foldable argument of `node` decides if another one is evaluated.
+unsafe fn has_foldable_condition(node: *mut Node) -> bool {
+    let list_nodes = |list| Vec::from_iter(ffi::iter_pointers::<Node>(list));
+    let conditions = match (*node).type_ {
+        NodeTag::T_BoolExpr => list_nodes((*node.cast::<pg_sys::BoolExpr>()).args),
+        NodeTag::T_CaseExpr => vec![(*node.cast::<pg_sys::CaseExpr>()).arg.cast()],
+        NodeTag::T_CaseWhen => vec![(*node.cast::<pg_sys::CaseWhen>()).expr.cast()],
+        NodeTag::T_CoalesceExpr => {
+            list_nodes((*node.cast::<pg_sys::CoalesceExpr>()).args).into_iter().rev().skip(1).collect()
+        }
+        _ => Vec::new(),
+    };
+    conditions.into_iter().any(|condition| is_foldable(condition))
+}
+
+impl Analysis {
+    unsafe fn add_foldable_expression(&mut self, expression: *mut Node) {
+        use NodeTag::{T_ArrayExpr, T_Const, T_List, T_Param, T_RelabelType};
+        let mut has_call = false;
+        visit_nodes(expression, &mut |node| match (*node).type_ {
+            T_Param if !self.accepts_null => self.folding.operand_numbers.push((*node.cast::<pg_sys::Param>()).paramid),
+            T_ArrayExpr | T_Const | T_List | T_Param | T_RelabelType => {}
+            _ => has_call = true,
+        });
+        if has_call {
+            self.folding.calls.push(pg_sys::ExecInitExpr(expression.cast(), std::ptr::null_mut()));
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn needs_values(node: *mut Node, context: *mut c_void) -> bool {
+    use NodeTag::*;
+    let (Some(&Node { type_: tag }), analysis) = (node.as_ref(), context.cast::<Analysis>()) else { return false };
+    if (tag == T_Param || is_scalar_expression(tag)) && is_foldable(node) {
+        (*analysis).add_foldable_expression(node);
+        return false;
+    }
+    let accepts_null = (*analysis).accepts_null;
+    (*analysis).accepts_null = match tag {
+        T_List => accepts_null,
+        T_FuncExpr => !pg_sys::func_strict((*node.cast::<pg_sys::FuncExpr>()).funcid),
+        _ => tag == T_TargetEntry,
+    };
+    let is_known = is_scalar_expression(tag)
+        || matches!(
+            tag,
+            T_Aggref | T_CaseTestExpr | T_Const | T_List | T_Param | T_RangeTblFunction | T_SQLValueFunction
+        )
+        || matches!(tag, T_SubPlan | T_TargetEntry | T_Var | T_WithCheckOption);
+    let result = !is_known
+        || has_foldable_condition(node)
+        || pg_sys::expression_tree_walker_impl(node, Some(needs_values), context);
+    (*analysis).accepts_null = accepts_null;
+    result
+}
+
+impl Folding {
+    /// `nodes` are those of a generic plan. Returns `None` if its statement must be planned with the values.
+    pub unsafe fn analyze(nodes: &[PlanNode]) -> Option<Self> {
+        let mut analysis = Analysis { folding: Self::default(), accepts_null: true };
+        for node in nodes {
+            let is_gated = (*node.plan).type_ == NodeTag::T_Result
+                && ffi::iter_pointers((*node.plan.cast::<pg_sys::Result>()).resconstantqual.cast())
+                    .any(|each| is_foldable(each));
+            if is_gated || node.expressions.iter().any(|list| needs_values(list.cast(), (&raw mut analysis).cast())) {
+                return None;
+            }
+        }
+        if !analysis.folding.calls.is_empty() {
+            analysis.folding.call_context = pg_sys::CreateStandaloneExprContext();
+        }
+        Some(analysis.folding)
+    }
+
+    pub fn accepts_nulls(&self, parameter_numbers: &[i32]) -> bool {
+        !parameter_numbers.iter().any(|number| self.operand_numbers.contains(number))
+    }
+
+    /// Raises the error that planning with `parameters` would raise.
+    #[inline]
+    pub unsafe fn evaluate_calls(&self, parameters: pg_sys::ParamListInfo) {
+        for &call in &self.calls {
+            (*self.call_context).ecxt_param_list_info = parameters;
+            ffi::evaluate_filter(call, self.call_context, std::ptr::null_mut());
+            pg_sys::MemoryContextReset((*self.call_context).ecxt_per_tuple_memory);
+        }
+    }
+}
