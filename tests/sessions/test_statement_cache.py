@@ -14,6 +14,7 @@ from harness.wire import WireClient, build_execute, build_message, build_parse, 
 
 # The third use creates the entry, and the fourth its generic plan.
 WARMUP_COUNT = 5
+FIRST_USER_OID = 16384
 SCHEMA = """CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE DOMAIN positive AS int CHECK (VALUE > 0);
 CREATE TABLE items (id int PRIMARY KEY, owner_id int, state text, code varchar(3), price numeric(5,2), mood mood,
     weight positive, added_at timestamptz, tags text[], number serial);
@@ -41,6 +42,11 @@ def build_execution(values: Values) -> bytes:
     return bind + build_message(b"D", b"P\0") + build_execute()
 
 
+def mask_oid(oid: bytes) -> int:
+    """The OIDs of users' objects differ between servers."""
+    return min(int.from_bytes(oid), FIRST_USER_OID)
+
+
 class ServerPair:
     def __init__(self, client: WireClient, stock_client: WireClient, protocol: str) -> None:
         self.client, self.stock_client, self.protocol = client, stock_client, protocol
@@ -49,13 +55,14 @@ class ServerPair:
         def normalize_message(tag: bytes, body: bytes) -> object:
             if tag in b"EN":
                 return tag, {name: value for name, value in parse_error(body).items() if name in "CMDP"}
+            if tag == b"t":
+                return [mask_oid(body[offset : offset + 4]) for offset in range(2, len(body), 4)]
             if tag != b"T":
                 return tag, body
             columns, body = [], body[2:]
             while body:
                 name, body = body.split(b"\0", 1)
-                # The first field is the table's OID.
-                columns.append((name, body[4:18]))
+                columns.append((name, mask_oid(body[:4]), body[4:6], mask_oid(body[6:10]), body[10:18]))
                 body = body[18:]
             return columns
 

@@ -33,6 +33,8 @@ pub struct TableLayout {
     pub has_user_triggers: bool,
     /// See `sequence::get_volatile_default_columns`.
     pub volatile_default_columns: OnceCell<Vec<usize>>,
+    /// Each foreign key, with the positions of its referring columns.
+    pub references: OnceCell<Vec<(Oid, Vec<usize>)>>,
 }
 
 #[derive(Default)]
@@ -212,6 +214,7 @@ impl TableLayout {
             key_columns: list_key_columns(table),
             has_user_triggers: ffi::get_triggers(table).iter().any(|trigger| !trigger.tgisinternal),
             volatile_default_columns: OnceCell::new(),
+            references: OnceCell::new(),
         }
     }
 

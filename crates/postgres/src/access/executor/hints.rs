@@ -37,14 +37,18 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
     if is_cursor {
         return;
     }
+    if !(*(*query).plannedstmt).rowMarks.is_null() {
+        install_limit_lookaheads(root);
+    }
     if scan::is_plain_insert(root) && !(*(*query).plannedstmt).hasModifyingCTE {
         if !has_subplans || !scan::has_unstable_subplan((*query).estate) {
             install_lookahead(root);
         }
         return;
     }
-    let can_lock_ahead = ((*(*query).plannedstmt).hasModifyingCTE || get_lock_mode(root).is_some() || is_upsert(root))
-        && !scan::has_other_waits(root);
+    let can_lock_ahead =
+        ((*(*query).plannedstmt).hasModifyingCTE || get_lock_mode(root).is_some() || is_upsert_or_merge(root))
+            && !scan::has_other_waits(root);
     if !has_subplans {
         set_lock_hints(root, can_lock_ahead);
     } else if can_lock_ahead && !scan::has_unstable_subplan((*query).estate) {
@@ -53,9 +57,12 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
     }
 }
 
-unsafe fn is_upsert(node: *mut PlanState) -> bool {
-    (*node).type_ == NodeTag::T_ModifyTableState
-        && (*(*node).plan.cast::<pg_sys::ModifyTable>()).onConflictAction != pg_sys::OnConflictAction::ONCONFLICT_NONE
+unsafe fn is_upsert_or_merge(node: *mut PlanState) -> bool {
+    (*node).type_ == NodeTag::T_ModifyTableState && {
+        let plan = &*(*node).plan.cast::<pg_sys::ModifyTable>();
+        plan.onConflictAction != pg_sys::OnConflictAction::ONCONFLICT_NONE
+            || plan.operation == pg_sys::CmdType::CMD_MERGE
+    }
 }
 
 /// Tells the index scan of each correlated subplan which node runs it, as if that were a nested loop.
@@ -156,7 +163,42 @@ unsafe fn install_lookahead(root: *mut PlanState) {
     if (*root).type_ == NodeTag::T_ModifyTableState {
         scan::install_input_lookahead(root.cast(), get_lock_mode(root));
     } else if let Some(mode) = get_lock_mode(root).filter(|&mode| mode != LockMode::KeyShare) {
-        scan::install_lock_lookahead(root.cast(), mode);
+        scan::install_lock_lookahead(root.cast(), mode, std::ptr::null());
+    }
+}
+
+/// Appends the nodes that limit locked rows, if they are `node` or below it, and are never scanned again.
+unsafe fn collect_lock_limits(node: *mut PlanState, limits: &mut Vec<*mut PlanState>) {
+    use NodeTag::*;
+    let Some(state) = node.as_ref() else { return };
+    for subplan in ffi::iter_pointers::<pg_sys::SubPlanState>(state.initPlan) {
+        collect_lock_limits((*subplan).planstate, limits);
+    }
+    match state.type_ {
+        T_LimitState if (*state.lefttree).type_ == T_LockRowsState => {
+            limits.extend(((*state.plan).plan_rows > 1.0).then_some(node))
+        }
+        T_SubqueryScanState => collect_lock_limits((*node.cast::<pg_sys::SubqueryScanState>()).subplan, limits),
+        T_HashJoinState => {
+            [state.lefttree, state.righttree].into_iter().for_each(|child| collect_lock_limits(child, limits))
+        }
+        T_AggState | T_HashState | T_MergeJoinState | T_ModifyTableState | T_NestLoopState | T_ResultState
+        | T_SortState | T_UniqueState => collect_lock_limits(state.lefttree, limits),
+        _ => {}
+    }
+}
+
+/// Locks the rows of each `LIMIT ... FOR UPDATE` in batches of at most that limit.
+unsafe fn install_limit_lookaheads(root: *mut PlanState) {
+    let mut limits = Vec::new();
+    collect_lock_limits(root, &mut limits);
+    for limit in limits {
+        if let Some(mode) = get_lock_mode((*limit).lefttree).filter(|&mode| mode != LockMode::KeyShare)
+            && !scan::has_other_waits(root)
+            && !scan::has_unstable_subplan((*root).state)
+        {
+            scan::install_lock_lookahead((*limit).lefttree.cast(), mode, limit.cast());
+        }
     }
 }
 
@@ -165,7 +207,7 @@ unsafe fn set_lock_hints(root: *mut PlanState, can_lock_ahead: bool) {
     let node = (*root).lefttree.cast::<pg_sys::ScanState>();
     let is_scan =
         node.as_ref().is_some_and(|node| matches!(node.ps.type_, NodeTag::T_IndexScanState | NodeTag::T_SeqScanState));
-    if !is_scan || get_lock_mode(root).is_none() {
+    if !is_scan || get_lock_mode(root).is_none() || scan::skips_locked_rows((*root).plan) {
         if can_lock_ahead {
             install_lookahead(root);
         }
@@ -202,7 +244,7 @@ unsafe fn reads_only_key_columns(node: *mut pg_sys::ScanState) -> bool {
         .is_some_and(|positions| positions.into_iter().all(|position| layout.key_columns.contains(&position.into())))
 }
 
-/// Returns the lock that `node` waits for on each row of its one input table.
+/// Returns the lock that `node` takes on each row of its one input table.
 unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
     if (*node).type_ == NodeTag::T_ModifyTableState {
         let statement = &*node.cast::<pg_sys::ModifyTableState>();
@@ -212,7 +254,9 @@ unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
             pg_sys::CmdType::CMD_DELETE if triggers.is_some_and(|all| all.trig_delete_before_row) => {
                 Some(LockMode::ForUpdate)
             }
-            pg_sys::CmdType::CMD_UPDATE if triggers.is_some_and(|all| all.trig_update_before_row) => {
+            pg_sys::CmdType::CMD_UPDATE
+                if scan::has_other_update_trigger((*statement.resultRelInfo).ri_RelationDesc) =>
+            {
                 Some(LockMode::ForNoKeyUpdate)
             }
             pg_sys::CmdType::CMD_UPDATE => Some(LockMode::NoKeyUpdate),
@@ -224,7 +268,7 @@ unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
         ((*node).type_ == NodeTag::T_LockRowsState).then(|| (*(*node).plan.cast::<pg_sys::LockRows>()).rowMarks)?;
     let mark = &*ffi::iter_pointers::<pg_sys::PlanRowMark>(marks).next()?;
     match mark.markType {
-        _ if mark.waitPolicy != pg_sys::LockWaitPolicy::LockWaitBlock || (*marks).length > 1 => None,
+        _ if mark.waitPolicy == pg_sys::LockWaitPolicy::LockWaitError || (*marks).length > 1 => None,
         pg_sys::RowMarkType::ROW_MARK_EXCLUSIVE => Some(LockMode::ForUpdate),
         pg_sys::RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => Some(LockMode::ForNoKeyUpdate),
         pg_sys::RowMarkType::ROW_MARK_SHARE => Some(LockMode::Share),

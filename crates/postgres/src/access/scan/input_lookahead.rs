@@ -1,4 +1,4 @@
-//! Locks in batches the rows of an UPDATE, DELETE or locking SELECT whose input is more than one scan, and the keys of
+//! Locks in batches the rows of an UPDATE, DELETE, MERGE or locking SELECT whose input is more than one scan, and the keys of
 //! an INSERT, by running the statement's input ahead of its changes.
 
 use std::cell::RefCell;
@@ -17,12 +17,14 @@ use super::batch_locks::{
 };
 use super::early_errors::{PostponedError, needs_input_order, needs_row_order, postpone_error};
 use super::insert_keys::SequenceColumns;
+use super::merge::MergeStatement;
 use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::relation::{self, TableLayout};
 use crate::access::{sequence, slot};
 use crate::pg::ffi::{self, Datums};
 use crate::pg::local::BackendLocal;
 use crate::pg::settings;
+use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::{self, handle};
 
 type NodeFunction = unsafe extern "C-unwind" fn(*mut PlanState) -> *mut TupleTableSlot;
@@ -35,6 +37,7 @@ enum Purpose {
         conflict_mode: Option<LockMode>,
     },
     Insert(SequenceColumns),
+    Merge(MergeStatement),
 }
 
 /// The calls of `nextval` that do not run ahead with the rest of the input.
@@ -49,6 +52,11 @@ struct InputLookahead {
     /// The tables whose rows the input returns, ascending by storage id.
     tables: &'static [(TableId, pg_sys::Relation)],
     purpose: Purpose,
+    /// Null unless a LIMIT applies to the locked rows.
+    limit: *const pg_sys::LimitState,
+    skips_locked_rows: bool,
+    /// With SKIP LOCKED, the transaction's count of row locks when the last row was returned.
+    last_lock_count: Option<u64>,
     slots: [*mut TupleTableSlot; MAX_BATCH_ROWS],
     slot_context: pg_sys::MemoryContext,
     buffered_count: usize,
@@ -66,6 +74,9 @@ pub unsafe fn install_input_lookahead(statement: *mut pg_sys::ModifyTableState, 
     let targets = std::slice::from_raw_parts((*statement).resultRelInfo, (*statement).mt_nrels as usize);
     let tables = targets.iter().map(|target| target.ri_RelationDesc);
     install_lookahead((*statement).ps.lefttree, tables, |postponed_calls| match mode {
+        None if (*statement).operation == pg_sys::CmdType::CMD_MERGE => {
+            MergeStatement::new(statement).map(Purpose::Merge)
+        }
         Some(mode) => Some(Purpose::LockRows(RowLocking::Change(mode), targets.first()?.ri_RowIdAttNo)),
         None if is_plain_insert(statement.cast()) => {
             SequenceColumns::find(&*statement, postponed_calls).map(Purpose::Insert)
@@ -82,11 +93,18 @@ pub unsafe fn is_plain_insert(node: *mut PlanState) -> bool {
     }
 }
 
-/// Like `install_input_lookahead`, for a node that locks the rows of one table in `mode`.
-pub unsafe fn install_lock_lookahead(node: *mut pg_sys::LockRowsState, mode: LockMode) {
+/// Like `install_input_lookahead`, for a node that locks the rows of one table in `mode`. `limit` is null or its parent.
+pub unsafe fn install_lock_lookahead(
+    node: *mut pg_sys::LockRowsState,
+    mode: LockMode,
+    limit: *const pg_sys::LimitState,
+) {
     if let Some(mark) = ffi::iter_pointers::<pg_sys::ExecAuxRowMark>((*node).lr_arowMarks).next() {
         let purpose = Purpose::LockRows(RowLocking::Select(mode), (*mark).ctidAttNo);
-        install_lookahead((*node).ps.lefttree, std::iter::once((*(*mark).rowmark).relation), |_| Some(purpose));
+        let table = (*(*mark).rowmark).relation;
+        if let Some(lookahead) = install_lookahead((*node).ps.lefttree, std::iter::once(table), |_| Some(purpose)) {
+            ((*lookahead).limit, (*lookahead).skips_locked_rows) = (limit, super::skips_locked_rows((*node).ps.plan));
+        }
     }
 }
 
@@ -94,18 +112,18 @@ unsafe fn install_lookahead(
     node: *mut PlanState,
     tables: impl Iterator<Item = pg_sys::Relation> + Clone,
     get_purpose: impl FnOnce(&mut PostponedCalls) -> Option<Purpose>,
-) {
+) -> Option<*mut InputLookahead> {
     if (*(*node).plan).plan_rows < 2.0
         || !settings::is_input_lookahead_enabled()
         || !tables.clone().all(|table| relation::is_stored(table))
     {
-        return;
+        return None;
     }
     let mut postponed_calls = PostponedCalls::default();
-    let Some(purpose) = get_purpose(&mut postponed_calls) else { return };
+    let purpose = get_purpose(&mut postponed_calls)?;
     let calls = if postponed_calls.is_empty() { std::ptr::null_mut() } else { &raw mut postponed_calls };
     if may_see_changes(node, calls.cast()) {
-        return;
+        return None;
     }
     crate::access::executor::forbid_reuse();
     let context = (*(*node).state).es_query_cxt;
@@ -118,12 +136,14 @@ unsafe fn install_lookahead(
     tables.sort_unstable();
     let _switch = ffi::ContextSwitch::new(context);
     (&raw mut (*lookahead).tables).write(ffi::copy_slice(&tables));
+    (&raw mut (*lookahead).last_lock_count).write(None);
     (*lookahead).node = node;
     (*lookahead).slot_context = ffi::create_context(context, c"Waterline lookahead");
     (*lookahead).reset_callback.func = Some(unregister_lookahead);
     (*lookahead).reset_callback.arg = lookahead.cast();
     pg_sys::MemoryContextRegisterResetCallback(context, lookahead.cast());
     LOOKAHEADS.borrow_mut().push(lookahead);
+    Some(lookahead)
 }
 
 /// Returns `None` unless `statement` looks for conflicts on the primary key alone, as its input supplies it.
@@ -194,6 +214,9 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, postponed_call
         // are set from the start only if no partition is pruned while the node runs.
         NodeTag::T_Append => !(*node.cast::<pg_sys::AppendState>()).as_valid_subplans_identified,
         NodeTag::T_MergeAppend => (*node.cast::<pg_sys::MergeAppendState>()).ms_valid_subplans.is_null(),
+        // It then locks no other rows than under a hash join, which the planner may choose as well.
+        NodeTag::T_LockRows => !super::skips_locked_rows(plan),
+        NodeTag::T_TidScan => is_volatile((*plan.cast::<pg_sys::TidScan>()).tidquals.cast()),
         NodeTag::T_SeqScan
         | NodeTag::T_BitmapHeapScan
         | NodeTag::T_BitmapIndexScan
@@ -245,16 +268,39 @@ unsafe extern "C-unwind" fn return_next_row(node: *mut PlanState) -> *mut TupleT
     }
     let InputLookahead { tables, purpose, ref slots, returned_count, buffered_count, ref mut window, .. } = *lookahead;
     let slots = &slots[returned_count..buffered_count];
-    window.advance(slots.len(), |row_count| purpose.lock_rows(tables, &slots[..row_count]));
+    // SKIP LOCKED usually meets many locked rows in a row, so after a conflict it tries no batch until it has got a row.
+    let skips_locked_rows = lookahead.skips_locked_rows;
+    let get_lock_count = || transaction::with_active(|transaction| transaction.get_row_lock_count()).unwrap_or(0);
+    let mut may_try = lookahead.last_lock_count.is_none_or(|count| count < get_lock_count());
+    window.advance(slots.len(), |row_count| {
+        std::mem::replace(&mut may_try, !skips_locked_rows) && purpose.lock_rows(tables, &slots[..row_count])
+    });
+    lookahead.last_lock_count = skips_locked_rows.then(get_lock_count);
     let slot = slots[0];
     lookahead.returned_count += 1;
-    if let Purpose::Insert(columns) = purpose {
-        columns.fill_row((*node).state, slot);
+    match purpose {
+        Purpose::Insert(columns) => columns.fill_row((*node).state, slot),
+        // The row's lock must not be claimed before the waits of earlier inserts.
+        Purpose::Merge(statement) if statement.get_identifier(slot).is_some() => {
+            prepare_side_effect(SideEffect::Ordered)
+        }
+        _ => {}
     }
     slot
 }
 
 impl InputLookahead {
+    /// Returns how many rows the executor is sure to ask for, up to the size of a batch.
+    unsafe fn count_needed_rows(&self) -> usize {
+        match (self.purpose, self.limit.as_ref()) {
+            (Purpose::LockRows(locking, _), _) if !locking.can_lock_ahead() => 1,
+            (_, Some(limit)) if !limit.noCount => {
+                (limit.count.saturating_add(limit.offset) - limit.position).clamp(1, MAX_BATCH_ROWS as i64) as usize
+            }
+            _ => MAX_BATCH_ROWS,
+        }
+    }
+
     unsafe fn fill_buffer(&mut self) {
         self.slots[..self.buffered_count].iter().for_each(|&slot| slot::clear_slot(slot));
         (self.buffered_count, self.returned_count, self.window) = Default::default();
@@ -267,8 +313,8 @@ impl InputLookahead {
     unsafe fn run_input(&mut self) {
         let (node, run_node) = (self.node, self.run_node);
         let memory_limit_bytes = (*self.slot_context).mem_allocated + MAX_BATCH_BYTES;
-        let is_row_by_row = matches!(self.purpose, Purpose::LockRows(locking, _) if !locking.can_lock_ahead());
-        while self.buffered_count < if is_row_by_row { 1 } else { MAX_BATCH_ROWS }
+        let needed_count = self.count_needed_rows();
+        while self.buffered_count < needed_count
             && (*self.slot_context).mem_allocated < memory_limit_bytes
             && !self.has_reached_end
         {
@@ -311,6 +357,7 @@ impl Purpose {
                 });
                 identifiers_by_table.is_empty() || locking.lock_rows(&groups.collect::<Vec<_>>())
             }
+            Purpose::Merge(statement) => statement.lock_rows(slots),
             Purpose::Insert(columns) => lock_all_or_none(|| columns.lock_other_keys(tables[0].1, slots)).is_some(),
             Purpose::Upsert { conflict_mode } => {
                 let layout = relation::get_layout(tables[0].1);

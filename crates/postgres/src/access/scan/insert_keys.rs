@@ -70,10 +70,42 @@ fn iter_independent_indexes<'a>(
     })
 }
 
-unsafe fn can_compute_early(index: &IndexLayout) -> bool {
-    let index = relation::open_relation(index.oid);
-    !needs_row_order(pg_sys::RelationGetIndexExpressions(index.as_ptr()).cast())
-        && !needs_row_order(pg_sys::RelationGetIndexPredicate(index.as_ptr()).cast())
+/// Returns whether the unique keys that depend on none of the columns at `positions` can be computed before their row's insert.
+pub unsafe fn can_compute_keys(table: pg_sys::Relation, positions: &[usize]) -> bool {
+    iter_independent_indexes(&relation::get_layout(table), positions).filter(|index| index.is_computed).all(|index| {
+        let index = relation::open_relation(index.oid);
+        !needs_row_order(pg_sys::RelationGetIndexExpressions(index.as_ptr()).cast())
+            && !needs_row_order(pg_sys::RelationGetIndexPredicate(index.as_ptr()).cast())
+    })
+}
+
+/// Locks those keys for the row that `get_row` makes of each of `inputs`. Returns `None` if another transaction holds one.
+pub unsafe fn lock_unique_keys<T: Copy>(
+    table: pg_sys::Relation,
+    positions: &[usize],
+    inputs: &[T],
+    get_row: impl Fn(T) -> *mut TupleTableSlot,
+) -> Option<()> {
+    let layout = relation::get_layout(table);
+    let mut indexes = iter_independent_indexes(&layout, positions);
+    transaction::with_active(|transaction| transaction.reserve_cached_locks(inputs.len() * indexes.clone().count()));
+    indexes.try_for_each(|index| {
+        let mut keys = Vec::new();
+        // The insert of the row that fails raises the error again.
+        ffi::with_temporary_context(|| {
+            postpone_error(pg_sys::CurrentMemoryContext, || {
+                for key in inputs.iter().filter_map(|&input| index.compute_key(get_row(input))) {
+                    keys.extend(key.is_constrained.then(|| key.values.to_bytes()));
+                }
+            })
+        });
+        lock_provisionally(
+            if index.kind == IndexKind::RowKey { layout.id } else { index.id },
+            &keys,
+            LockMode::InsertOrDelete,
+        )
+        .map(drop)
+    })
 }
 
 impl SequenceColumns {
@@ -101,11 +133,10 @@ impl SequenceColumns {
         positions.first()?;
         let target = &*statement.resultRelInfo;
         let layout = relation::get_layout(target.ri_RelationDesc);
-        let mut indexes = iter_independent_indexes(&layout, &positions);
         let default_columns = sequence::get_volatile_default_columns(target.ri_RelationDesc, &layout);
         let can_lock_ahead =
             iter_independent_indexes(&layout, &[&positions, default_columns].concat()).next().is_some()
-                && indexes.all(|index| !index.is_computed || can_compute_early(index))
+                && can_compute_keys(target.ri_RelationDesc, &positions)
                 && !target.ri_TrigDesc.as_ref().is_some_and(|triggers| triggers.trig_insert_before_row)
                 && ![plan.returningLists, plan.withCheckOptionLists]
                     .into_iter()
@@ -130,26 +161,6 @@ impl SequenceColumns {
 
     /// Locks the keys of the rows in `slots` that lack these columns. Returns `None` if another transaction holds one.
     pub unsafe fn lock_other_keys(self, table: pg_sys::Relation, slots: &[*mut TupleTableSlot]) -> Option<()> {
-        let layout = relation::get_layout(table);
-        let positions = Vec::from_iter(self.0.iter().map(|&(position, _)| position));
-        let mut indexes = iter_independent_indexes(&layout, &positions);
-        transaction::with_active(|transaction| transaction.reserve_cached_locks(slots.len() * indexes.clone().count()));
-        indexes.try_for_each(|index| {
-            let mut keys = Vec::new();
-            // The insert of the row that fails raises the error again.
-            ffi::with_temporary_context(|| {
-                postpone_error(pg_sys::CurrentMemoryContext, || {
-                    for key in slots.iter().filter_map(|&slot| index.compute_key(slot)) {
-                        keys.extend(key.is_constrained.then(|| key.values.to_bytes()));
-                    }
-                })
-            });
-            lock_provisionally(
-                if index.kind == IndexKind::RowKey { layout.id } else { index.id },
-                &keys,
-                LockMode::InsertOrDelete,
-            )
-            .map(drop)
-        })
+        lock_unique_keys(table, &Vec::from_iter(self.0.iter().map(|&(position, _)| position)), slots, |slot| slot)
     }
 }

@@ -7,6 +7,8 @@ mod index_union;
 mod input_lookahead;
 mod insert_keys;
 mod lookahead;
+mod merge;
+mod plain_triggers;
 mod probes;
 mod reader;
 mod sorted_rows;
@@ -27,10 +29,11 @@ pub use self::input_lookahead::{
     has_unstable_subplan, install_input_lookahead, install_lock_lookahead, is_plain_insert,
 };
 use self::lookahead::Lookahead;
+pub use self::plain_triggers::has_other_update_trigger;
 pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};
 pub use self::state::{StateBox, free_all_states};
-pub use self::waits::{has_other_waits, may_expression_wait};
+pub use self::waits::{has_other_waits, may_expression_wait, may_update_wait, skips_locked_rows};
 use crate::access::index::IndexLayout;
 use crate::access::relation::{self, TableLayout};
 use crate::access::slot::{self, ScanHints};

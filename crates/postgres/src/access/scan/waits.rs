@@ -9,7 +9,7 @@ use std::ffi::c_void;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ModifyTableState, Node, NodeTag, Oid, PlanState, ResultRelInfo};
 
-use crate::access::index::IndexKind;
+use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::relation;
 use crate::pg::ffi;
 
@@ -35,7 +35,7 @@ unsafe extern "C-unwind" fn may_node_wait(node: *mut PlanState, has_locking_node
     let has_waiting_call = |list: *mut pg_sys::List| may_expression_wait(list.cast(), std::ptr::null_mut());
     let plan = (*node).plan;
     let may_wait = match (*plan).type_ {
-        NodeTag::T_LockRows => is_second_locking_node(),
+        NodeTag::T_LockRows => !skips_locked_rows(plan) && is_second_locking_node(),
         NodeTag::T_ModifyTable => {
             let change = &*plan.cast::<pg_sys::ModifyTable>();
             let is_plain_insert = super::is_plain_insert(node);
@@ -75,43 +75,59 @@ pub unsafe extern "C-unwind" fn may_expression_wait(node: *mut Node, context: *m
             || pg_sys::expression_tree_walker(node, Some(may_expression_wait), context))
 }
 
+/// Returns whether `plan` locks the rows of one table with SKIP LOCKED.
+pub unsafe fn skips_locked_rows(plan: *mut pg_sys::Plan) -> bool {
+    (*plan).type_ == NodeTag::T_LockRows
+        && ffi::iter_pointers::<pg_sys::PlanRowMark>((*plan.cast::<pg_sys::LockRows>()).rowMarks)
+            .map(|mark| (*mark).waitPolicy)
+            .eq([pg_sys::LockWaitPolicy::LockWaitSkip])
+}
+
 unsafe fn may_change_wait(node: &ModifyTableState, is_plain_insert: bool) -> bool {
     let conflict_columns = (*node.ps.plan.cast::<pg_sys::ModifyTable>()).onConflictCols;
     let mut column_lists = ffi::iter_pointers::<pg_sys::List>(node.mt_updateColnosLists);
     std::slice::from_raw_parts(node.resultRelInfo, node.mt_nrels as usize).iter().any(|target| {
         let table = target.ri_RelationDesc;
-        let assigned_columns = column_lists.next().unwrap_or(conflict_columns);
-        if (*(*table).rd_rel).relkind as u8 != pg_sys::RELKIND_RELATION
-            || has_before_trigger(target, node.operation, assigned_columns)
-        {
-            return true;
-        }
-        if !relation::is_stored(table) {
-            return false;
-        }
-        // A new unique key waits for its other writers, and the change of an old one for FOR KEY SHARE.
-        let may_change = |&position: &usize| {
-            ffi::get_attributes((*table).rd_att)[position].attgenerated != 0
-                || ffi::iter_integers(assigned_columns).any(|number| number as usize == position + 1)
-        };
-        let layout = relation::get_layout(table);
-        let indexes = layout.primary_key.iter().chain(&layout.secondary_indexes);
-        indexes.filter(|index| index.kind != IndexKind::NonUnique).any(|index| {
-            is_plain_insert
-                || !assigned_columns.is_null()
-                    && index.referenced_columns.as_ref().is_none_or(|positions| positions.iter().any(may_change))
-        })
+        (*(*table).rd_rel).relkind as u8 != pg_sys::RELKIND_RELATION
+            || may_action_wait(target, node.operation, column_lists.next().unwrap_or(conflict_columns))
+            || is_plain_insert && has_unique_index(table, |_| true)
+            // The duplicate checks of a MERGE run before its next matched row.
+            || super::merge::iter_actions(target).any(|action| {
+                may_action_wait(target, action.commandType, action.updateColnos)
+                    || may_expression_wait(action.qual, std::ptr::null_mut())
+                    || may_expression_wait(action.targetList.cast(), std::ptr::null_mut())
+            })
     })
 }
 
-unsafe fn has_before_trigger(
+unsafe fn may_action_wait(
     target: &ResultRelInfo,
     operation: pg_sys::CmdType::Type,
     assigned_columns: *mut pg_sys::List,
 ) -> bool {
+    let positions = Vec::from_iter(ffi::iter_integers(assigned_columns).map(|number| number as usize - 1));
     target.ri_TrigDesc.as_ref().is_some_and(|triggers| {
         operation == pg_sys::CmdType::CMD_INSERT && triggers.trig_insert_before_row
             || operation == pg_sys::CmdType::CMD_DELETE && triggers.trig_delete_before_row
-            || !assigned_columns.is_null() && triggers.trig_update_before_row
-    })
+    }) || !positions.is_empty() && may_update_wait(target.ri_RelationDesc, &positions)
+}
+
+/// Returns whether an update of the columns at `positions` can wait once it has its row. A new unique key waits for its other
+/// writers, and the change of an old one for FOR KEY SHARE.
+pub unsafe fn may_update_wait(table: pg_sys::Relation, positions: &[usize]) -> bool {
+    let may_change = |position: &usize| {
+        positions.contains(position) || ffi::get_attributes((*table).rd_att)[*position].attgenerated != 0
+    };
+    super::has_other_update_trigger(table)
+        || has_unique_index(table, |index| {
+            index.referenced_columns.as_ref().is_none_or(|all| all.iter().any(may_change))
+        })
+}
+
+unsafe fn has_unique_index(table: pg_sys::Relation, is_match: impl Fn(&IndexLayout) -> bool) -> bool {
+    relation::is_stored(table) && {
+        let layout = relation::get_layout(table);
+        let mut indexes = layout.primary_key.iter().chain(&layout.secondary_indexes);
+        indexes.any(|index| index.kind != IndexKind::NonUnique && is_match(index))
+    }
 }

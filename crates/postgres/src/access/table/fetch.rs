@@ -86,7 +86,8 @@ pub unsafe extern "C-unwind" fn fetch_version(
         prepare_side_effect(SideEffect::Ordered);
     }
     let row = handle::get_handle(*identifier);
-    let is_found = row.table == layout.id && is_visible(&row, snapshot);
+    let is_found = row.table == layout.id
+        && super::listed_rows::find_visibility(*identifier, snapshot).unwrap_or_else(|| is_visible(&row, snapshot));
     if is_found {
         store_version(table, row.as_row(), *identifier, slot);
     }
@@ -99,7 +100,11 @@ pub unsafe extern "C-unwind" fn is_identifier_valid(scan: TableScanDesc, identif
     if let Some(canonical) = handle::find_canonical_identifier(*identifier) {
         *identifier = canonical;
     }
-    handle::get_handle(*identifier).table == relation::get_storage_id((*scan).rs_rd)
+    let is_valid = handle::get_handle(*identifier).table == relation::get_storage_id((*scan).rs_rd);
+    if is_valid {
+        super::listed_rows::add_identifier(*identifier);
+    }
+    is_valid
 }
 
 /// WHERE CURRENT OF follows the cursor's row to the version that the statement sees.

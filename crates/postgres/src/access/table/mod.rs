@@ -6,6 +6,7 @@ mod fetch;
 mod foreign_keys;
 mod increment_plan;
 mod increments;
+mod listed_rows;
 mod lock;
 mod modify;
 mod moves;

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use waterline_transaction::{CommandId, LockMode, RowRef};
 use waterline_types::{KeyBuilder, Replaced, RowReader};
 
-use super::foreign_keys::{RowEvent, record_event};
+use super::foreign_keys::{RowEvent, find_changed_references, record_event};
 use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
 use super::{fetch, increments, is_new_storage, row_id};
@@ -314,7 +314,8 @@ pub unsafe extern "C-unwind" fn update_row(
         replace_version(&old, Some(&row), command);
     }
     identify_written_row(table, &layout, (new_key.as_ref().unwrap_or(&old.key), &row), command, slot);
-    record_event(table, RowEvent::Update);
+    let references = find_changed_references(table, &layout, &changes);
+    record_event(table, if is_key_update { RowEvent::KeyUpdate } else { RowEvent::Update(command, references) });
     if let Some(key) = original_key {
         moves::annotate_last_write(&key, command);
     }

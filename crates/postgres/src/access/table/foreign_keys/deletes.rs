@@ -1,7 +1,7 @@
 //! Finds the children of a statement's deleted rows in batches. The original triggers still run, without waiting.
 //!
 //! Invariant: a range of the children's index is prefetched only if no other transaction can change it. The lock on the
-//! deleted parent keeps new children out, and the range is either empty or its rows are locked for a cascading delete.
+//! deleted parent keeps new children out, and the range is either empty or its rows are locked for the constraint's action.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -76,7 +76,7 @@ unsafe extern "C-unwind" fn handle_deleted_row(call: FunctionCallInfo) -> Datum 
     }
     let result = ffi::call_guarded!(original(call));
     transaction::with_active(|transaction| transaction.set_prefetched_range(None));
-    if is_batch_due && let Some(batch) = read_next_children(trigger, function_oid == pg_sys::F_RI_FKEY_CASCADE_DEL) {
+    if is_batch_due && let Some(batch) = read_next_children(trigger, function_oid) {
         let mut batches = BATCHES.borrow_mut();
         batches.retain(|other| other.constraint != constraint);
         batches.push(batch);
@@ -115,13 +115,20 @@ unsafe fn find_child_index(trigger: &TriggerData) -> Option<(TableId, Rc<IndexLa
     })
 }
 
-/// Returns the number of leading `parents` up to which the triggers do nothing but delete children through this constraint.
-unsafe fn count_plain_cascades(trigger: &TriggerData, parents: &[(u64, Handle)]) -> usize {
+/// Returns the number of leading `parents` up to which the triggers do nothing but change children through this constraint.
+/// They delete them if `mode` is `InsertOrDelete`, and otherwise update them.
+unsafe fn count_plain_actions(trigger: &TriggerData, parents: &[(u64, Handle)], mode: LockMode) -> usize {
     const BEFORE_DELETE: u32 = pg_sys::TRIGGER_TYPE_BEFORE | pg_sys::TRIGGER_TYPE_DELETE;
     let child = relation::open_relation((*trigger.tg_trigger).tgconstrrelid);
+    let may_action_wait = if mode == LockMode::InsertOrDelete {
+        iter_triggers(child.as_ptr(), BEFORE_DELETE, BEFORE_DELETE).count() > 0
+    } else {
+        let pairs = read_column_pairs((*trigger.tg_trigger).tgconstraint);
+        scan::may_update_wait(child.as_ptr(), &Vec::from_iter(pairs.iter().map(|pair| pair.0)))
+    };
     // The AFTER triggers of the children follow those of all parents.
     if iter_triggers(trigger.tg_relation, BEFORE_DELETE, pg_sys::TRIGGER_TYPE_DELETE).count() > 1
-        || iter_triggers(child.as_ptr(), BEFORE_DELETE, BEFORE_DELETE).count() > 0
+        || may_action_wait
         || !child.rd_rules.is_null()
     {
         return 0;
@@ -136,7 +143,7 @@ unsafe fn count_plain_cascades(trigger: &TriggerData, parents: &[(u64, Handle)])
     numbers.take_while(|number| run.contains(number)).count()
 }
 
-unsafe fn read_next_children(trigger: &TriggerData, is_cascading: bool) -> Option<Batch> {
+unsafe fn read_next_children(trigger: &TriggerData, function_oid: u32) -> Option<Batch> {
     let parents = list_next_parents(trigger);
     let (constraint, last_position) = ((*trigger.tg_trigger).tgconstraint, parents.last()?.0);
     let mut batch = Batch { constraint, last_position, ranges: VecDeque::new() };
@@ -164,13 +171,18 @@ unsafe fn read_next_children(trigger: &TriggerData, is_cascading: bool) -> Optio
         keys
     };
     let mut prefetched = read_ranges();
-    let cascade_count = if is_cascading { count_plain_cascades(trigger, &parents) } else { 0 };
-    let end_position = parents.get(cascade_count).map_or(u64::MAX, |parent| parent.0);
+    let mode = match function_oid {
+        pg_sys::F_RI_FKEY_CASCADE_DEL => Some(LockMode::InsertOrDelete),
+        pg_sys::F_RI_FKEY_SETNULL_DEL | pg_sys::F_RI_FKEY_SETDEFAULT_DEL => Some(LockMode::NoKeyUpdate),
+        _ => None,
+    };
+    let action_count = mode.map_or(0, |mode| count_plain_actions(trigger, &parents, mode));
+    let end_position = parents.get(action_count).map_or(u64::MAX, |parent| parent.0);
     let leading_ranges = prefetched[..positions.partition_point(|&position| position < end_position)].iter();
     let children: Vec<Bytes> = leading_ranges.map_while(Option::as_ref).flat_map(list_children).collect();
     transaction::with_active(|transaction| transaction.reserve_cached_locks(children.len()));
     let are_children_locked =
-        !children.is_empty() && scan::lock_if_free(child_table, &children, LockMode::InsertOrDelete).is_some();
+        !children.is_empty() && mode.and_then(|mode| scan::lock_if_free(child_table, &children, mode)).is_some();
     if are_children_locked {
         // A child may have changed before it was locked. None can have been added.
         prefetched = read_ranges();

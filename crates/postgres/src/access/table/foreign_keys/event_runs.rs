@@ -1,7 +1,7 @@
 //! Records which row changes follow each other in PostgreSQL's queue of AFTER triggers, which is private.
 //!
 //! A *run* is a series of writes between which no other row of a table with triggers was changed: the inserts of one
-//! command, or deletions from one table in the order of their handles.
+//! command, its updates that change no referenced key, or deletions from one table in the order of their handles.
 
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
@@ -18,16 +18,22 @@ pub enum RowEvent {
     Insert(CommandId),
     /// With the position of the row's handle.
     Delete(TableId, u64),
-    Update,
+    /// With the result of `find_changed_references`.
+    Update(CommandId, u64),
+    /// An update of a column that a foreign key can refer to.
+    KeyUpdate,
 }
 
 struct EventRuns {
     last_event: RowEvent,
     /// Ascending ranges of write numbers. Only the last can have a single event.
     runs: Vec<RangeInclusive<u64>>,
+    /// The changed references of the updates from each write number on.
+    reference_changes: Vec<(u64, u64)>,
 }
 
-const NO_RUNS: EventRuns = EventRuns { last_event: RowEvent::Update, runs: Vec::new() };
+const NO_RUNS: EventRuns =
+    EventRuns { last_event: RowEvent::KeyUpdate, runs: Vec::new(), reference_changes: Vec::new() };
 static RUNS: BackendLocal<RefCell<EventRuns>> = BackendLocal::new(RefCell::new(NO_RUNS));
 
 pub(super) fn clear_runs() {
@@ -47,9 +53,15 @@ pub unsafe fn record_event(table: Relation, event: RowEvent) {
     }
     let write = transaction::with(|transaction| Ok(transaction.get_last_origin(0)));
     let number = get_write_number(write).expect("the last write is an own one");
-    let EventRuns { last_event, runs } = &mut *RUNS.borrow_mut();
+    let EventRuns { last_event, runs, reference_changes } = &mut *RUNS.borrow_mut();
+    if let RowEvent::Update(_, references) = event
+        && reference_changes.last().map_or(0, |last| last.1) != references
+    {
+        reference_changes.push((number, references));
+    }
     let continues_run = match (std::mem::replace(last_event, event), event) {
-        (RowEvent::Insert(last_command), RowEvent::Insert(command)) => last_command == command,
+        (RowEvent::Insert(last_command), RowEvent::Insert(command))
+        | (RowEvent::Update(last_command, _), RowEvent::Update(command, _)) => last_command == command,
         (RowEvent::Delete(last_table, last_position), RowEvent::Delete(table, position)) => {
             last_table == table && last_position < position
         }
@@ -57,6 +69,14 @@ pub unsafe fn record_event(table: Relation, event: RowEvent) {
     };
     let last_run = runs.pop_if(|run| continues_run || run.start() == run.end()).filter(|_| continues_run);
     runs.push(last_run.map_or(number, |run| *run.start())..=number);
+}
+
+/// `update` must be the write of a `RowEvent::Update`.
+pub(super) fn get_changed_references(update: Origin) -> u64 {
+    let changes = &RUNS.borrow().reference_changes;
+    changes[..changes.partition_point(|change| Some(change.0) <= get_write_number(update))]
+        .last()
+        .map_or(0, |last| last.1)
 }
 
 /// Returns the numbers from that of `write` to the end of its run, unless it is the last.

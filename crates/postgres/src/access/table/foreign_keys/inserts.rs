@@ -1,4 +1,4 @@
-//! Checks the foreign keys of a statement's inserted rows in batches, instead of waiting for one request a row.
+//! Checks the foreign keys of a statement's inserted or updated rows in batches, instead of waiting for one request a row.
 //!
 //! PostgreSQL checks each row in a trigger. After that trigger has passed a row, the parents of the next triggers, of
 //! all constraints, are locked as those would lock them, without waiting. A trigger is skipped if its parent exists. Every
@@ -14,9 +14,11 @@ use pgrx::{PgRelation, pg_guard};
 use waterline_transaction::{CommandId, LockMode};
 use waterline_types::{KeyBuilder, TableId};
 
-use super::event_runs::{find_remaining_run, get_write_number};
+use super::event_runs::{find_remaining_run, get_changed_references, get_write_number};
 use super::partitions::find_partition;
-use super::{ARE_CONSTRAINTS_SET, MAX_BATCH_BYTES, get_batchable_trigger, iter_triggers, read_column_pairs};
+use super::{
+    ARE_CONSTRAINTS_SET, MAX_BATCH_BYTES, get_batchable_trigger, iter_references, iter_triggers, read_column_pairs,
+};
 use crate::access::index::{KeyColumn, KeyProjection, find_relation_oid};
 use crate::access::{relation, scan, slot};
 use crate::pg::builtin::{self, BuiltinFunction};
@@ -49,12 +51,15 @@ struct Checks {
     permitted_constraints: HashSet<Oid>,
 }
 
-static ORIGINAL_TRIGGER: BackendLocal<OnceCell<BuiltinFunction>> = BackendLocal::new(OnceCell::new());
+/// Those of INSERT and UPDATE.
+static ORIGINAL_TRIGGERS: BackendLocal<OnceCell<[BuiltinFunction; 2]>> = BackendLocal::new(OnceCell::new());
 static CHECKS: BackendLocal<RefCell<Option<Checks>>> = BackendLocal::new(RefCell::new(None));
 
-pub fn wrap_trigger() {
-    let replace = || builtin::replace_function(pg_sys::F_RI_FKEY_CHECK_INS, c"RI_FKey_check_ins", check_inserted_row);
-    ORIGINAL_TRIGGER.get_or_init(|| replace().or_raise());
+pub fn wrap_triggers() {
+    let triggers =
+        [(pg_sys::F_RI_FKEY_CHECK_INS, c"RI_FKey_check_ins"), (pg_sys::F_RI_FKEY_CHECK_UPD, c"RI_FKey_check_upd")];
+    ORIGINAL_TRIGGERS
+        .get_or_init(|| triggers.map(|(oid, name)| builtin::replace_function(oid, name, check_new_row).or_raise()));
 }
 
 pub fn clear_batches() {
@@ -62,12 +67,14 @@ pub fn clear_batches() {
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn check_inserted_row(call: pg_sys::FunctionCallInfo) -> Datum {
+unsafe extern "C-unwind" fn check_new_row(call: pg_sys::FunctionCallInfo) -> Datum {
     let trigger = get_batchable_trigger(call);
     if trigger.is_some_and(|trigger| has_passed(trigger)) {
         return Datum::null();
     }
-    let original = *ORIGINAL_TRIGGER.get().expect("the trigger is saved when it is replaced");
+    let is_update = (*(*call).flinfo).fn_oid.to_u32() == pg_sys::F_RI_FKEY_CHECK_UPD;
+    let original =
+        ORIGINAL_TRIGGERS.get().expect("the triggers are saved when they are replaced")[usize::from(is_update)];
     let result = ffi::call_guarded!(original(call));
     if let Some(trigger) = trigger {
         check_next_rows(trigger);
@@ -75,8 +82,13 @@ unsafe extern "C-unwind" fn check_inserted_row(call: pg_sys::FunctionCallInfo) -
     result
 }
 
+unsafe fn get_new_identifier(trigger: &TriggerData) -> pg_sys::ItemPointerData {
+    let is_update = trigger.tg_event & pg_sys::TRIGGER_EVENT_OPMASK == pg_sys::TRIGGER_EVENT_UPDATE;
+    (*if is_update { trigger.tg_newslot } else { trigger.tg_trigslot }).tts_tid
+}
+
 unsafe fn has_passed(trigger: &TriggerData) -> bool {
-    let id = (handle::get_position((*trigger.tg_trigslot).tts_tid), (*trigger.tg_trigger).tgconstraint);
+    let id = (handle::get_position(get_new_identifier(trigger)), (*trigger.tg_trigger).tgconstraint);
     let Some(checks) = &mut *CHECKS.borrow_mut() else { return false };
     let Some((table, key)) = checks.passed_checks.remove(&id) else { return false };
     // The lock does not stop this transaction's own triggers from deleting the parent.
@@ -85,7 +97,7 @@ unsafe fn has_passed(trigger: &TriggerData) -> bool {
 }
 
 unsafe fn check_next_rows(trigger: &TriggerData) {
-    let identifier = (*trigger.tg_trigslot).tts_tid;
+    let identifier = get_new_identifier(trigger);
     let first_position = handle::get_position(identifier);
     if CHECKS.borrow().as_ref().is_some_and(|checks| checks.positions.contains(&first_position)) {
         return;
@@ -119,7 +131,7 @@ unsafe fn check_next_rows(trigger: &TriggerData) {
 /// Returns the parents that the triggers of `rows` will lock, if they run together with `running`, and the position of the
 /// first row whose triggers may wait for anything else.
 unsafe fn list_parent_keys(running: &pg_sys::Trigger, rows: &[(u64, Handle)]) -> (Vec<(CheckId, ParentKey)>, u64) {
-    const ROW_INSERT: u32 = pg_sys::TRIGGER_TYPE_ROW | pg_sys::TRIGGER_TYPE_INSERT;
+    let trigger_type = running.tgtype as u32;
     // A partition's rows may alternate with those of others.
     let mut rows_by_table = BTreeMap::<TableId, Vec<_>>::new();
     rows.iter().for_each(|row| rows_by_table.entry(row.1.table).or_default().push(row));
@@ -127,7 +139,11 @@ unsafe fn list_parent_keys(running: &pg_sys::Trigger, rows: &[(u64, Handle)]) ->
     for (table, rows) in rows_by_table {
         let Some(oid) = find_relation_oid(table) else { return (Vec::new(), 0) };
         let child = relation::open_relation(oid);
-        for trigger in iter_triggers(child.as_ptr(), ROW_INSERT | pg_sys::TRIGGER_TYPE_BEFORE, ROW_INSERT) {
+        for trigger in iter_triggers(child.as_ptr(), trigger_type | pg_sys::TRIGGER_TYPE_BEFORE, trigger_type) {
+            // The updates of a run change no referenced key.
+            if pg_sys::RI_FKey_trigger_type(trigger.tgfoid) == pg_sys::RI_TRIGGER_PK as i32 {
+                continue;
+            }
             let is_timing_known = trigger.tgconstraint == running.tgconstraint
                 || !(ARE_CONSTRAINTS_SET.get() && (trigger.tgdeferrable || running.tgdeferrable));
             if is_timing_known && trigger.tginitdeferred != running.tginitdeferred {
@@ -222,12 +238,20 @@ unsafe fn build_parent_keys(
     rows: &[&(u64, Handle)],
     keys: &mut Vec<(CheckId, ParentKey)>,
 ) -> usize {
+    let layout = relation::get_layout(child);
+    let reference = iter_references(child, &layout).find(|(_, (constraint, _))| *constraint == definition.tgconstraint);
+    let is_update = definition.tgfoid.to_u32() == pg_sys::F_RI_FKEY_CHECK_UPD;
+    let is_checked =
+        |row: &Handle| !is_update || reference.is_some_and(|(bit, _)| get_changed_references(row.origin) & bit != 0);
+    if !rows.iter().any(|(_, row)| is_checked(row)) {
+        return if reference.is_some() { rows.len() } else { 0 };
+    }
     let parent = Parent::open(definition.tgconstrrelid, child, || read_column_pairs(definition.tgconstraint));
     let refers_to_primary_key =
         |parent: &Parent| pg_sys::RelationGetPrimaryKeyIndex(parent.table.as_ptr(), false) == definition.tgconstrindid;
     let Some(mut parent) = parent.filter(refers_to_primary_key) else { return 0 };
     let positions: Vec<_> = parent.column_pairs.iter().map(|pair| pair.0 as u16).collect();
-    let codec = relation::get_layout(child).codec.project(Some(&positions));
+    let codec = layout.codec.project(Some(&positions));
     let mut buffer = KeyBuilder::new();
     slot::with_slot(child, |slot| {
         let mut append_key = |(position, row): &(u64, Handle)| {
@@ -235,7 +259,8 @@ unsafe fn build_parent_keys(
             let values = Datums::from_slot(slot);
             let newest = transaction::with(|transaction| transaction.get_own_write(row.table, &row.key)).flatten();
             // The original trigger locks nothing for such a row.
-            if newest.is_none_or(|newest| newest.origin != row.origin)
+            if !is_checked(row)
+                || newest.is_none_or(|newest| newest.origin != row.origin)
                 || positions.iter().any(|&position| values.get(position.into()).is_none())
             {
                 return true;

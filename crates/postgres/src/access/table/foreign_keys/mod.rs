@@ -16,6 +16,8 @@ use std::ffi::c_void;
 use pgrx::pg_sys::{self, Oid, TriggerData};
 
 pub use self::event_runs::{RowEvent, record_event};
+use super::modify::ChangedColumns;
+use crate::access::relation::TableLayout;
 use crate::access::slot;
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
@@ -46,7 +48,7 @@ unsafe fn iter_triggers<'a>(
 }
 
 pub unsafe fn install_hooks() {
-    inserts::wrap_trigger();
+    inserts::wrap_triggers();
     deletes::wrap_triggers();
     pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
     pg_sys::RegisterSubXactCallback(Some(handle_subtransaction_event), std::ptr::null_mut());
@@ -82,6 +84,29 @@ unsafe fn get_batchable_trigger<'a>(call: pg_sys::FunctionCallInfo) -> Option<&'
     let trigger = &*(*call).context.cast::<TriggerData>();
     slot::as_row_slot(trigger.tg_trigslot)?;
     (!snapshot::uses_transaction_snapshot() && !speculation::is_reading_cache()).then_some(trigger)
+}
+
+/// Iterates over the first 64 foreign keys of `table`, each with its bit in a set of references and its referring columns.
+unsafe fn iter_references(
+    table: pg_sys::Relation,
+    layout: &TableLayout,
+) -> impl Iterator<Item = (u64, &(Oid, Vec<usize>))> {
+    let references = layout.references.get_or_init(|| {
+        let checks =
+            ffi::get_triggers(table).iter().filter(|trigger| trigger.tgfoid.to_u32() == pg_sys::F_RI_FKEY_CHECK_UPD);
+        let list_columns = |constraint| read_column_pairs(constraint).into_iter().map(|pair| pair.0).collect();
+        checks.map(|trigger| (trigger.tgconstraint, list_columns(trigger.tgconstraint))).collect()
+    });
+    (0..u64::BITS).map(|index| 1 << index).zip(references)
+}
+
+/// Returns the set of the foreign keys that have one of `changes` among their referring columns.
+#[inline]
+pub unsafe fn find_changed_references(table: pg_sys::Relation, layout: &TableLayout, changes: &ChangedColumns) -> u64 {
+    iter_references(table, layout)
+        .filter(|(_, (_, positions))| changes.contains_any(positions))
+        .map(|(bit, _)| bit)
+        .sum()
 }
 
 /// Returns the positions of each referring column and of the column that it refers to.
