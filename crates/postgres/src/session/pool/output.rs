@@ -195,8 +195,11 @@ pub fn find_field(body: &[u8], field_type: u8) -> &[u8] {
 
 pub fn put_message(message_type: u8, body: &[u8]) {
     let body = if message_type == COMMAND_COMPLETE { unprepared::correct_command_tag(body) } else { body };
-    if message_type == NOTICE_RESPONSE {
-        unprepared::forbid_caching();
+    match message_type {
+        NOTICE_RESPONSE => unprepared::forbid_caching(),
+        // SAFETY: PostgreSQL has just started the message's portal.
+        BIND_COMPLETE => unsafe { unprepared::complete_bind() },
+        _ => {}
     }
     if message_type == NOTICE_RESPONSE
         && (!checks::are_deferred() && !crate::access::executor::prepare_notice() || !crate::ddl::record_notice(body))

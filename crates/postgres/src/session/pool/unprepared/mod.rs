@@ -65,6 +65,8 @@ static IS_SUBSTITUTE_DUE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new
 static SUBSTITUTE_PLAN: BackendLocal<Cell<*mut pg_sys::PlannedStmt>> = BackendLocal::new(Cell::new(null_mut()));
 /// The tag of the batch's simple query, if that was analyzed in place of its stub.
 static ANALYZED_TAG: BackendLocal<Cell<Option<CommandTag::Type>>> = BackendLocal::new(Cell::new(None));
+/// The last Bind message has evaluated the foldable calls for its execution.
+static ARE_CALLS_EVALUATED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ANALYSIS_REPEATABLE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The addresses of PostgreSQL's hooks at the first batch.
 static INITIAL_HOOKS: BackendLocal<Cell<Option<[usize; 3]>>> = BackendLocal::new(Cell::new(None));
@@ -108,6 +110,7 @@ pub unsafe fn begin_batch(input: Bytes, kind: BatchKind) -> Bytes {
 unsafe fn set_substitute(substitute: Option<Substitute>) {
     let generic = substitute.as_ref().filter(|each| each.is_generic).and_then(|each| each.entry.get_generic_plan());
     SUBSTITUTE_PLAN.set(generic.map_or(null_mut(), |generic| generic.get_statement()));
+    ARE_CALLS_EVALUATED.set(false);
     IS_SUBSTITUTE_DUE.set(substitute.is_some());
     SUBSTITUTE.replace(substitute);
 }
@@ -188,6 +191,22 @@ pub unsafe fn complete_parse(source: &mut pg_sys::CachedPlanSource) {
     }
 }
 
+/// Must run before PostgreSQL sends BindComplete, which the errors of planning precede. Only a SELECT has started by then.
+#[inline]
+pub unsafe fn complete_bind() {
+    if !SUBSTITUTE_PLAN.get().is_null()
+        && let Some(portal) = pg_sys::GetPortalByName(c"".as_ptr()).as_ref()
+        && let Some(generic) = SUBSTITUTE.borrow().as_ref().and_then(|substitute| substitute.entry.get_generic_plan())
+        && portal.cplan == generic.plan
+        && portal.queryDesc.is_null()
+        && portal.status == pg_sys::PortalStatus::PORTAL_READY
+        && portal.atStart
+    {
+        generic.folding.evaluate_calls(portal.portalParams);
+        ARE_CALLS_EVALUATED.set(true);
+    }
+}
+
 /// Returns the body of a CommandComplete message. If a rule has removed a statement, PostgreSQL reports the tag of its stub.
 #[inline]
 pub fn correct_command_tag(body: &[u8]) -> &[u8] {
@@ -226,7 +245,7 @@ unsafe extern "C-unwind" fn start_substitute(query: *mut pg_sys::QueryDesc, flag
         if !parameters.is_null() {
             (*query).params = *parameters;
         }
-        if let Some(generic) = entry.get_generic_plan().filter(|_| *is_generic) {
+        if let Some(generic) = entry.get_generic_plan().filter(|_| *is_generic && !ARE_CALLS_EVALUATED.take()) {
             generic.folding.evaluate_calls((*query).params);
         }
     }
