@@ -153,7 +153,23 @@ def test_values_do_not_change_the_meaning(pair: ServerPair, begin: str) -> None:
 def test_random_tokens_are_read_as_by_postgres(pair: ServerPair) -> None:
     generator = random.Random(1)
     tokens = ["{}", "{}", "{}.{}", ".{}", "{}e{}", "0x{}", "'{}'", "'{}''a'", "E'{}\\\\'", "e'\\{}'", "B'1'", "U&'{}'"]
-    tokens += ["$${}$$", ' "a{}" ', " a{} ", "-", "-", "+", ",", ",", ",", " ", "\n", "/*{}*/", "--{}\n", "::text", "||"]
+    tokens += [
+        "$${}$$",
+        ' "a{}" ',
+        " a{} ",
+        "-",
+        "-",
+        "+",
+        ",",
+        ",",
+        ",",
+        " ",
+        "\n",
+        "/*{}*/",
+        "--{}\n",
+        "::text",
+        "||",
+    ]
     for _ in range(600):
         template = "SELECT 0, " + "".join(generator.choices(tokens, k=generator.randint(1, 4)))
         for _ in range(WARMUP_COUNT + 1):
@@ -163,7 +179,11 @@ def test_random_tokens_are_read_as_by_postgres(pair: ServerPair) -> None:
 CHANGES = [
     ("SELECT * FROM items WHERE id = {}", "ALTER TABLE items ADD extra int DEFAULT 4"),
     ("SELECT id FROM jobs WHERE id = {}", "ALTER TABLE jobs ALTER id TYPE text"),
-    ("SELECT * FROM list_items({}, 1)", "CREATE OR REPLACE FUNCTION list_items(first_id int, divisor int) RETURNS TABLE (id int) LANGUAGE sql AS 'SELECT 0'"),
+    (
+        "SELECT * FROM list_items({}, 1)",
+        "CREATE OR REPLACE FUNCTION list_items(first_id int, divisor int) RETURNS TABLE (id int) "
+        "LANGUAGE sql AS 'SELECT 0'",
+    ),
     ("SELECT sqrt({}::int)", "CREATE FUNCTION sqrt(int) RETURNS text LANGUAGE sql AS $$SELECT 'overload'$$"),
     ("INSERT INTO parts VALUES ({})", "CREATE RULE skip AS ON INSERT TO parts DO INSTEAD NOTHING"),
     ("DELETE FROM parts WHERE id = {}", "CREATE RULE copy AS ON DELETE TO parts DO ALSO SELECT 1"),
@@ -220,7 +240,9 @@ def test_unnamed_statement_outlives_its_batch(pair: ServerPair) -> None:
     first = build_parse("", "SELECT 1 / owner_id + $2 FROM items WHERE id = $1")
     second = build_parse("", "SELECT * FROM items WHERE id = $1")
     for _ in range(WARMUP_COUNT):
-        pair.compare_replies(second + build_execution([1]) + build_execution([2]) + first + build_execution([3, 1]) + sync)
+        pair.compare_replies(
+            second + build_execution([1]) + build_execution([2]) + first + build_execution([3, 1]) + sync
+        )
     for values in ([1, None], [1, 1], [4, 2]):
         pair.compare_replies(build_execution(values) + sync)
 
@@ -237,7 +259,9 @@ def test_statement_that_waits_for_ddl_is_analyzed_again(shared_cluster: Cluster,
     sql = "SELECT * FROM items WHERE id = '01'"
     with open_sessions(shared_cluster, 0, 1, 0) as (reader, changer, observer):
         reader.connection.prepare_threshold = None
-        reader.run_checked("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1); PREPARE pin AS SELECT")
+        reader.run_checked(
+            "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1); PREPARE pin AS SELECT"
+        )
 
         def fetch_rows() -> object:
             return reader.connection.execute(sql.encode(), binary=is_extended).fetchall()
