@@ -15,8 +15,8 @@ use waterline_transaction::{LockSlots, RowCache, Storage};
 use waterline_types::{Error, ErrorKind, Result, error};
 
 use crate::dispatch::{BackendEvent, Dispatch, Instruction};
-use crate::doorbell::Doorbell;
-use crate::frame::{Message, SHARED_FILE_COUNT, encode_frame, get_payload};
+use crate::doorbell::{Doorbell, Doorbells};
+use crate::frame::{MAX_SHARED_FILE_COUNT, Message, encode_frame, get_payload};
 use crate::mailbox::Mailbox;
 
 /// A wait with a timeout is also interrupted by any signal, whether or not its handler has `SA_RESTART`.
@@ -38,7 +38,7 @@ pub struct Connection {
     client_index: usize,
     mailbox: Mailbox,
     lock_slots: LockSlots,
-    doorbell: Doorbell,
+    doorbells: Doorbells,
     row_cache: RowCache,
     output: Vec<u8>,
     input: Vec<u8>,
@@ -47,12 +47,9 @@ pub struct Connection {
 }
 
 /// Waits until the gateway has accepted the connection, which it does once it has a session.
-fn receive_shared_files(
-    socket: &UnixStream,
-    is_interrupted: fn() -> bool,
-) -> Result<(usize, [File; SHARED_FILE_COUNT])> {
+fn receive_shared_files(socket: &UnixStream, is_interrupted: fn() -> bool) -> Result<(usize, Vec<File>)> {
     socket.set_read_timeout(Some(INTERRUPT_POLL_INTERVAL))?;
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(SHARED_FILE_COUNT))];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_SHARED_FILE_COUNT))];
     let (mut control, mut index_bytes) = (RecvAncillaryBuffer::new(&mut space), [0; _]);
     while let Err(cause) =
         recvmsg(socket, &mut [IoSliceMut::new(&mut index_bytes)], &mut control, RecvFlags::CMSG_CLOEXEC)
@@ -65,7 +62,7 @@ fn receive_shared_files(
         Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.map(File::from).collect(),
         _ => Vec::new(),
     };
-    Ok((usize::from_ne_bytes(index_bytes), files.try_into().map_err(|_| error!(Unavailable, "connection closed"))?))
+    Ok((usize::from_ne_bytes(index_bytes), files))
 }
 
 impl Connection {
@@ -79,7 +76,11 @@ impl Connection {
 
     fn open(path: &Path, is_interrupted: fn() -> bool) -> Result<Self> {
         let socket = UnixStream::connect(path)?;
-        let (client_index, [row_cache, mailbox, doorbell, event]) = receive_shared_files(&socket, is_interrupted)?;
+        let (client_index, files) = receive_shared_files(&socket, is_interrupted)?;
+        let mut files = files.into_iter();
+        let (Some(row_cache), Some(mailbox), Some(doorbells)) = (files.next(), files.next(), files.next()) else {
+            return Err(error!(Unavailable, "connection closed"));
+        };
         let mailbox = Mailbox::map_file(&mailbox)?;
         Ok(Self {
             socket,
@@ -89,7 +90,7 @@ impl Connection {
             client_index,
             lock_slots: mailbox.get_lock_slots(),
             mailbox,
-            doorbell: Doorbell::map_file(&doorbell, event)?,
+            doorbells: Doorbells::map_file(&doorbells, files.collect())?,
             row_cache: RowCache::map_file(&row_cache)?,
             output: Vec::new(),
             input: Vec::new(),
@@ -101,6 +102,10 @@ impl Connection {
     /// Calls `set_slow(true)` when a request has waited for `INTERRUPT_POLL_INTERVAL`, and `set_slow(false)` at its end.
     pub fn with_slow_request_observer(self, set_slow: fn(bool)) -> Self {
         Self { set_slow, ..self }
+    }
+
+    fn get_doorbell(&self) -> Doorbell<'_> {
+        self.doorbells.get_doorbell(self.mailbox.get_loop_index())
     }
 
     fn check_gateway_alive(&self) -> Result<()> {
@@ -125,7 +130,7 @@ impl Connection {
         let (requests, mut rest) = (self.mailbox.get_requests(), &self.output[..]);
         while !rest.is_empty() {
             if requests.try_append(&mut rest) {
-                self.doorbell.ring(self.client_index)?;
+                self.get_doorbell().ring(self.client_index)?;
             } else if !requests.wait_until_writable(INTERRUPT_POLL_INTERVAL) {
                 self.check_gateway_alive()?;
                 if should_give_up() {
@@ -152,7 +157,7 @@ impl Connection {
             }
             let replies = self.mailbox.get_replies();
             match replies.try_read(&mut self.input) {
-                Some(true) => self.doorbell.ring(self.client_index)?,
+                Some(true) => self.get_doorbell().ring(self.client_index)?,
                 Some(false) => {}
                 None if replies.wait_until_readable(INTERRUPT_POLL_INTERVAL) => {}
                 None if should_wait(self)? => self.check_gateway_alive()?,
@@ -270,7 +275,7 @@ impl Storage for Connection {
     fn end_reads(&mut self) {
         if std::mem::take(&mut self.has_reads) {
             self.mailbox.signal_end_of_reads();
-            self.doorbell.mark_client(self.client_index);
+            self.get_doorbell().mark_client(self.client_index);
         }
     }
 }

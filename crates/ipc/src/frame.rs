@@ -6,10 +6,11 @@ use waterline_transaction::shared_memory::WORD_BYTES;
 use waterline_types::Result;
 
 use crate::dispatch;
+use crate::doorbell::MAX_LOOP_COUNT;
 
 pub const HEADER_BYTES: usize = size_of::<u32>();
-/// The row cache, the mailbox, and the doorbell's memory and event.
-pub const SHARED_FILE_COUNT: usize = 4;
+/// The row cache, the mailbox, the doorbells' memory and each one's event.
+pub const MAX_SHARED_FILE_COUNT: usize = 3 + MAX_LOOP_COUNT;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant)]

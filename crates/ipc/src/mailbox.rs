@@ -20,6 +20,8 @@ const IDLE_STATE_INDEX: usize = 1;
 const DEFERRED_COMMIT_COUNT_INDEX: usize = 2;
 const CANCEL_REQUEST_INDEX: usize = 3;
 const NEW_INPUT_INDEX: usize = 4;
+/// The event loop that last wrote to the client. Any loop may be rung, but the others must wake this one.
+const LOOP_INDEX_INDEX: usize = 5;
 /// The two directions, the dispatch queue and the lock slots follow the header.
 const HEADER_WORDS: usize = 8;
 /// A state word, then the chunk.
@@ -125,6 +127,14 @@ impl Mailbox {
     /// Must follow the receipt of an instruction, or the decision to send none.
     pub fn release_claim(&self) {
         self.0.get_words()[IDLE_STATE_INDEX].store(IdleState::OnMailbox as u64, Ordering::Release);
+    }
+
+    pub fn get_loop_index(&self) -> usize {
+        self.0.get_words()[LOOP_INDEX_INDEX].load(Ordering::Relaxed) as usize
+    }
+
+    pub fn set_loop_index(&self, loop_index: usize) {
+        self.0.get_words()[LOOP_INDEX_INDEX].store(loop_index as u64, Ordering::Relaxed);
     }
 
     pub fn get_deferred_commit_count(&self) -> &AtomicU64 {
