@@ -67,13 +67,8 @@ impl Doorbell<'_> {
         self.words[BITMAP_INDEX + client_index / CLIENTS_PER_WORD].fetch_or(bit, Ordering::SeqCst);
     }
 
-    pub fn ring(self, client_index: usize) -> Result<()> {
+    pub fn ring(mut self, client_index: usize) -> Result<()> {
         self.mark_client(client_index);
-        self.signal_loop()
-    }
-
-    /// Makes the event loop poll at least once more.
-    pub fn signal_loop(mut self) -> Result<()> {
         if self.words[IS_SIGNALED_INDEX].swap(1, Ordering::SeqCst) == 0 {
             self.event.write_all(&1u64.to_ne_bytes())?;
         }
