@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
+from harness.cluster import format_settings
 from harness.minio_server import MinioServer, start_minio
 
 CORES_PER_CLUSTER = 3
@@ -22,6 +23,7 @@ running_clusters: list[Cluster] = []
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full-size", action="store_true", help="use the full data sizes and durations")
     parser.addoption("--keep-clusters", action="store_true", help="do not delete the directories of stopped clusters")
+    parser.addoption("--offload-all", action="store_true", help="send every eligible query to the query server")
     parser.addoption("--minio", action="store_true", help="use MinIO instead of the local object store")
 
 
@@ -70,6 +72,8 @@ def create_cluster_factory(config: pytest.Config, store: MinioServer | None) -> 
             directory = Path(tempfile.mkdtemp(prefix="waterline-"))
             if not config.getoption("--keep-clusters"):
                 stack.callback(shutil.rmtree, directory)
+            if config.getoption("--offload-all"):
+                settings = ['compute.postgres_settings=["waterline.offload_min_rows = 0"]', *format_settings(settings)]
             cluster = stack.enter_context(create_cluster(directory, settings, **options))
             running_clusters.append(cluster)
             stack.callback(running_clusters.remove, cluster)

@@ -8,6 +8,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from analytics.offload_comparison import run_offload_seed
 from analytics.runner import CLUSTER_SETTINGS, Report, run_seed
 from harness import Cluster
 from harness.command import run_main
@@ -21,6 +22,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="of the first round")
     parser.add_argument("--duration", type=float, default=0, help="seconds in which further rounds start")
     parser.add_argument("--queries", type=int, default=500, help="of each kind, in each round")
+    parser.add_argument(
+        "--offload", action="store_true", help="compare a compute node's results with and without the query server"
+    )
     return parser.parse_args()
 
 
@@ -35,7 +39,10 @@ def run_analytics_test() -> None:
         deadline = time.monotonic() + arguments.duration
         for seed in itertools.count(arguments.seed):
             printed_count = len(report.differences)
-            run_seed(cluster, postgres_url, seed, arguments.queries, report)
+            if arguments.offload:
+                run_offload_seed(cluster, seed, arguments.queries, report)
+            else:
+                run_seed(cluster, postgres_url, seed, arguments.queries, report)
             print(
                 *report.differences[printed_count:],
                 f"After seed {seed}: {report.format_summary()}",

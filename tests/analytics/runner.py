@@ -58,7 +58,7 @@ class Report:
     def format_summary(self) -> str:
         counts = ", ".join(f"{engine} {outcome}: {count}" for (engine, outcome), count in sorted(self.counts.items()))
         return f"{counts}; refused: " + ", ".join(
-            f"{engine} {self.get_refused_share(engine):.1%}" for engine in ("query-server", "duckdb")
+            f"{engine} {self.get_refused_share(engine):.1%}" for engine in sorted({engine for engine, _ in self.counts})
         )
 
 

@@ -23,6 +23,7 @@ SHIPMENTS_PER_GROUP = 20
 SHARED_CODE_COUNT = 4000
 PADDING = "x" * 200
 SCAN_SETTINGS = """
+    SET waterline.enable_offload = off;
     SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET enable_seqscan = off;
     SET enable_hashjoin = off; SET enable_mergejoin = off; SET jit = off"""
 

@@ -9,7 +9,8 @@ from harness import Cluster
 from harness.oracle import Oracle
 
 ROW_COUNT = 150_000
-FORCE_PARALLEL = "SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0"
+FORCE_PARALLEL = """SET waterline.enable_offload = off;
+    SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0"""
 SUMMARY = "SELECT count(*), sum(id), sum(amount), max(label) FROM events"
 FILTERS = [
     "quantity < 5",

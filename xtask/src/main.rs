@@ -41,6 +41,8 @@ enum Command {
     BenchSuites(Forwarded),
     /// Connect thousands of clients under load; see `cargo xtask bench-logins --help`
     BenchLogins(Forwarded),
+    /// Time the five reports through psql and in DuckDB; see `cargo xtask bench-reports --help`
+    BenchReports(Forwarded),
     /// Queue many clients on one row beside a load; see `cargo xtask bench-hot-row --help`
     BenchHotRow(Forwarded),
     /// Measure what clients see during one named fault; see `cargo xtask bench-failover --help`
@@ -116,6 +118,9 @@ fn main() -> Result<()> {
         }
         Command::BenchLogins(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.logins", &forwarded.arguments)
+        }
+        Command::BenchReports(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.reports", &forwarded.arguments)
         }
         Command::BenchHotRow(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.hot_row", &forwarded.arguments)

@@ -77,12 +77,14 @@ pub struct Principal {
 }
 
 impl Principal {
+    pub const UNRESTRICTED: Self = Self { grants: None };
+
     pub fn authenticate_token(config: &ClusterConfig, token: &str) -> Option<Self> {
         if token.is_empty() {
             return None;
         }
         if config.credentials.analytics_token.matches_token(token) {
-            return Some(Self { grants: None });
+            return Some(Self::UNRESTRICTED);
         }
         let user = config.analytics.users.iter().find(|user| user.token.matches_token(token))?;
         Some(Self { grants: Some(user.grants.as_slice().into()) })

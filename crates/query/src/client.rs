@@ -11,7 +11,7 @@ use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::sql::client::FlightSqlServiceClient;
 use futures::TryStreamExt;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::Channel;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::Lsn;
 
@@ -98,13 +98,8 @@ async fn connect_to_any_server(config: &ClusterConfig) -> anyhow::Result<Channel
 }
 
 async fn connect_to_server(config: &ClusterConfig, node: &NodeConfig) -> anyhow::Result<Channel> {
-    let uri = format!("{}://{}", config.get_http_scheme(), node.address);
-    let mut endpoint =
-        Endpoint::from_shared(uri)?.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(CONNECT_TIMEOUT);
-    if let Some(tls) = &config.tls {
-        let authority = Certificate::from_pem(std::fs::read(&tls.ca_certificate)?);
-        endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority))?;
-    }
+    let endpoint = waterline_client::build_query_endpoint(config, node)?;
+    let endpoint = endpoint.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(CONNECT_TIMEOUT);
     endpoint.connect().await.with_context(|| format!("cannot reach {} at {}", node.name, node.address))
 }
 

@@ -25,13 +25,14 @@ use tonic::{Request, Response, Status, Streaming};
 use waterline_protocol::analytics::Principal;
 use waterline_protocol::authorization::parse_authorization;
 use waterline_protocol::config::Secret;
+use waterline_protocol::offload::{PROBE_ACTION, RUN_ACTION};
 use waterline_types::Lsn;
 
 use crate::engine::{Engine, QueryScope, Strategy};
 use crate::sql::results::ResultFormat;
 use crate::statement::Statement;
 use crate::status::convert_to_status;
-use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, FORMAT_HEADER, JOIN_HEADER, LSN_HEADER};
+use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, FORMAT_HEADER, JOIN_HEADER, LSN_HEADER, offload};
 
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
@@ -68,6 +69,7 @@ impl QueryService {
         };
         Ok(QueryScope {
             principal,
+            offload: None,
             strategy: match get_header(JOIN_HEADER).map(|name| name.decode_utf8_lossy()).as_deref() {
                 None | Some("hash") => Strategy::InMemory,
                 Some("merge") => Strategy::Spilling,
@@ -209,14 +211,19 @@ impl FlightSqlService for QueryService {
     }
 
     async fn do_action_fallback(&self, request: Request<Action>) -> Reply<ReplyStream<arrow_flight::Result>> {
-        if request.get_ref().r#type != DROP_PAGES_ACTION {
-            return Err(Status::unimplemented(format!("action {:?} is not supported", request.get_ref().r#type)));
+        let action = request.get_ref();
+        if ![DROP_PAGES_ACTION, PROBE_ACTION, RUN_ACTION].contains(&&*action.r#type) {
+            return Err(Status::unimplemented(format!("action {:?} is not supported", action.r#type)));
         }
         let secret = &self.engine.config.credentials.cluster_secret;
         if !extract_token(request.metadata()).is_some_and(|token| secret.matches_token(&token)) {
             return Err(Status::unauthenticated("the action requires credentials.cluster_secret"));
         }
-        self.engine.snapshots.drop_cached_pages();
+        match &*action.r#type {
+            RUN_ACTION => return offload::run_statement(&self.engine, &action.body).await.map(Response::new),
+            PROBE_ACTION => offload::check_health(&self.engine).await.map_err(convert_to_status)?,
+            _ => self.engine.snapshots.drop_cached_pages(),
+        }
         Ok(Response::new(stream::empty().boxed()))
     }
 

@@ -57,7 +57,17 @@ pub struct DatabaseSettings {
     pub unsupported_setting: Option<String>,
 }
 
+fn is_utc(time_zone: &str) -> bool {
+    matches!(&*time_zone.to_ascii_lowercase(), "utc" | "etc/utc")
+}
+
 impl DatabaseSettings {
+    /// Returns the settings of an offloaded statement, which depends on no other parameter.
+    pub fn for_time_zone(name: &str) -> Self {
+        let time_zone = (!is_utc(name)).then(|| name.to_owned());
+        Self { time_zone, search_path: Arc::default(), unsupported_setting: None }
+    }
+
     async fn fetch(rows: &dyn RowSource, config: &ClusterConfig, database: &str) -> Result<Self> {
         let mut values = fetch_stored_values(rows, database).await?;
         let mut unsupported_setting = None;
@@ -81,8 +91,7 @@ impl DatabaseSettings {
             unsupported_setting =
                 Some("a search_path with functions, operators or built-in type names before pg_catalog".to_owned());
         }
-        let time_zone =
-            values.remove("timezone").filter(|name| !matches!(&*name.to_ascii_lowercase(), "utc" | "etc/utc"));
+        let time_zone = values.remove("timezone").filter(|name| !is_utc(name));
         Ok(Self { time_zone, search_path, unsupported_setting })
     }
 }

@@ -68,6 +68,11 @@ impl SnapshotSource {
         self.client.get_column_store().drop_caches();
     }
 
+    /// Sends one request each to the log and the object store.
+    pub async fn probe_storage(&self) -> Result<()> {
+        futures::try_join!(self.client.fetch_read_position(), self.client.get_column_store().refresh()).map(drop)
+    }
+
     /// `None` opens a position that covers every commit acknowledged before the call.
     pub async fn open_snapshot(&self, lsn: Option<Lsn>) -> Result<Snapshot> {
         let (lsn, schema_lsn, tables, view, _history_guard) = match lsn {
@@ -81,6 +86,27 @@ impl SnapshotSource {
                 (lsn, None, Arc::new(tables), view, Some(guard))
             }
         };
+        self.build_snapshot(lsn, schema_lsn, tables, view).await
+    }
+
+    /// Opens a position that another node keeps readable. Unless the schema has changed since, that takes one request.
+    pub async fn open_leased_snapshot(&self, lsn: Lsn) -> Result<Snapshot> {
+        let (newest_lsn, schema_lsn, tables) = self.fetch_newest_tables().await?;
+        if lsn < schema_lsn {
+            return self.open_snapshot(Some(lsn)).await;
+        }
+        // If `newest_lsn` is the lower one, no commit lies between the two.
+        let lsn = lsn.min(newest_lsn);
+        self.build_snapshot(lsn, None, tables, self.client.get_column_store().view_at(lsn).await?).await
+    }
+
+    async fn build_snapshot(
+        &self,
+        lsn: Lsn,
+        schema_lsn: Option<Lsn>,
+        tables: Arc<Tables>,
+        view: View,
+    ) -> Result<Snapshot> {
         let guard = self.client.hold_snapshot(view.get_lsn());
         let mut snapshot = Snapshot { client: self.client.clone(), lsn, schema_lsn, tables, view, _guard: guard };
         if may_predate_upgrade(&snapshot.view) {

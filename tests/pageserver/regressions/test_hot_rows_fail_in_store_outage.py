@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from harness.offload import disable_offload
 
 OUTAGE = {"rules": [{"action": "fail"}]}
 
@@ -37,6 +38,7 @@ def test_hot_table_is_readable_in_an_outage_control(cluster):
 
 def test_scan_continues_when_the_outage_starts(cluster):
     row_count = 400_000
+    disable_offload(cluster)
     cluster.query("CREATE TABLE orders (id integer PRIMARY KEY, note text)")
     # Its 100 MB do not compress, and exceed what a scan reads ahead.
     note = " || ".join(f"sha512((4 * id + {offset})::text::bytea)" for offset in range(4))

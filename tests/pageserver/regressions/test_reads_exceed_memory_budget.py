@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from harness.offload import disable_offload
+
 
 def get_peak_mib(cluster, node_name):
     status = Path(f"/proc/{cluster.get_node_status(node_name)['pid']}/status").read_text()
@@ -75,6 +77,7 @@ def test_query_server_fits_wide_rows_in_512_mib(wide_cluster, sql, expected):
 
 def check_scan_memory(start_cluster, scan_count):
     cluster = start_cluster({"compute.memory_budget": "512MiB"})
+    disable_offload(cluster)
     cluster.query("CREATE TABLE events (id integer PRIMARY KEY, payload bytea)")
     payload = "(SELECT string_agg(sha512((id || '-' || part)::bytea), '') FROM generate_series(1, 12) AS part)"
     cluster.query(f"INSERT INTO events SELECT id, {payload} FROM generate_series(1, 120000) AS id", compute_index=1)

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import Cluster
+from harness.offload import disable_offload
 
 ROW_COUNT = 600_000
 REPORT = "SELECT sum(amount * (SELECT get_old_rate())) FROM orders"
@@ -21,6 +22,7 @@ def cluster(shared_cluster: Cluster) -> Cluster:
     )
     shared_cluster.tier()
     shared_cluster.query("ANALYZE orders")
+    disable_offload(shared_cluster)
     return shared_cluster
 
 

@@ -1,6 +1,7 @@
 //! The top layer: loads the extension, and installs the hooks of all layers in order.
 
 pub mod functions;
+mod offload;
 pub mod planner;
 
 use pgrx::{pg_guard, pg_sys};
@@ -31,6 +32,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     transaction::install_hooks();
     session::notifications::install_hooks();
     planner::install_hooks();
+    offload::initialize();
     executor::install_hooks();
     barrier::install_hooks();
     speculation::install_hooks();

@@ -50,10 +50,10 @@ unsafe extern "C-unwind" fn plan_query(
     let has_order_by_tid = crate::access::ctid::has_order_by_tid(query.cast(), std::ptr::null_mut());
     crate::session::pool::check_changed_settings();
     let _settings = past_queries::PlannerSettings::override_for_past();
-    let statement = match NEXT_PLANNER_HOOK.get() {
+    let statement = super::offload::plan_query(query, || match NEXT_PLANNER_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query, text, options, parameters)),
         None => pg_sys::standard_planner(query, text, options, parameters),
-    };
+    });
     ffi::iter_pointers((*statement).permInfos)
         .for_each(|permissions| check_system_columns(statement, permissions, has_order_by_tid));
     past_queries::check_plan(&*statement);

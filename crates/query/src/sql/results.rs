@@ -25,15 +25,19 @@ pub enum ResultFormat {
     Arrow,
     /// Dates, times, intervals and numerics of varying scale are strings, which hold every value.
     Text,
+    /// The types of `Type::to_arrow_type`, for `crate::offload`.
+    Internal,
 }
 
 pub struct ResultColumns {
     pub schema: SchemaRef,
-    types: Vec<Type>,
+    pub types: Vec<Type>,
+    format: ResultFormat,
 }
 
 fn choose_arrow_type(sql_type: Type, format: ResultFormat) -> DataType {
     match (sql_type, sql_type.to_arrow_type()) {
+        (_, arrow_type) if format == ResultFormat::Internal => arrow_type,
         (Type::Numeric(bounds), _) if format == ResultFormat::Arrow => match bounds
             .map(|bounds| (bounds.get_precision(), bounds.scale))
         {
@@ -93,12 +97,15 @@ impl ResultColumns {
     pub fn new(columns: Vec<(String, Type)>, format: ResultFormat) -> Self {
         let build_field = |(name, sql_type)| (Field::new(name, choose_arrow_type(sql_type, format), true), sql_type);
         let (fields, types): (Vec<_>, _) = columns.into_iter().map(build_field).unzip();
-        Self { schema: Arc::new(Schema::new(fields)), types }
+        Self { schema: Arc::new(Schema::new(fields)), types, format }
     }
 
     pub fn convert_batch(&self, batch: &RecordBatch) -> datafusion::error::Result<RecordBatch> {
         let columns = batch.columns().iter().zip(&self.types).zip(self.schema.fields());
-        let arrays = columns.map(|((array, &sql_type), field)| convert_array(array, sql_type, field.data_type()));
+        let arrays = columns.map(|((array, &sql_type), field)| match self.format {
+            ResultFormat::Internal => Ok(cast(array, field.data_type())?),
+            _ => convert_array(array, sql_type, field.data_type()),
+        });
         let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
         Ok(RecordBatch::try_new_with_options(
             self.schema.clone(),

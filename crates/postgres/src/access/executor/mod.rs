@@ -1,6 +1,7 @@
 //! Executor hooks. They register snapshots, tell scans what their plan needs, and check buffered inserts before anything
 //! could show that a duplicate was accepted.
 
+mod cursor_plan;
 mod hints;
 mod notices;
 mod past_position;
@@ -16,6 +17,7 @@ use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 use waterline_transaction::LockMode;
 
+pub use self::cursor_plan::OFFLOAD_SCAN_NAME;
 pub use self::notices::prepare_notice;
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::{forbid_reuse, get_catalog_version};
@@ -188,6 +190,9 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     let is_cursor = pg_sys::ActivePortal
         .as_ref()
         .is_some_and(|portal| portal.status == pg_sys::PortalStatus::PORTAL_DEFINED && *portal.name != 0);
+    if is_cursor {
+        cursor_plan::remove_offload_if_updatable(&mut *query);
+    }
     let may_reuse = !is_explain_only && !is_cursor && NEXT_START_HOOK.get().is_none() && NEXT_END_HOOK.get().is_none();
     let scope = StatementScope::enter(StatementKind::Query);
     match NEXT_START_HOOK.get() {

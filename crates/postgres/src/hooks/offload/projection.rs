@@ -1,0 +1,110 @@
+//! Splits the outermost select list into the columns that a query server returns and the expressions that PostgreSQL computes
+//! from them. So `to_char(sum(amount), ...)` or a user's function above an aggregate keeps a query eligible.
+
+use std::ffi::c_void;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, List, Node, NodeTag, Query, TargetEntry};
+
+use super::query::Deparser;
+use super::{Result, parameters};
+use crate::pg::ffi;
+
+/// A query, divided between a query server and PostgreSQL.
+pub struct SplitQuery {
+    /// SQL with placeholders for `parameters`.
+    pub template: String,
+    pub parameters: *mut List,
+    /// A `TargetEntry` for each column of `template`.
+    pub remote_columns: *mut List,
+    /// The expression of each result column. It reads `remote_columns` from the scan tuple.
+    pub outputs: *mut List,
+    pub has_enums: bool,
+}
+
+impl SplitQuery {
+    pub unsafe fn from_query(query: *mut Query) -> Result<Self> {
+        if pg_sys::contain_volatile_functions(query.cast()) {
+            return Err("the query calls a volatile function".to_owned());
+        }
+        let mut deparser = Deparser::default();
+        let (mut outputs, mut remote_columns) = (std::ptr::null_mut(), std::ptr::null_mut());
+        let template = deparser.deparse_query(query, &mut |deparser| {
+            let mut splitter = Splitter { deparser, texts: Vec::new(), columns: std::ptr::null_mut(), refusal: None };
+            for target in ffi::iter_pointers::<TargetEntry>((*query).targetList).filter(|&target| !(*target).resjunk) {
+                let output = split_expression((*target).expr.cast(), (&raw mut splitter).cast());
+                outputs = pg_sys::lappend(outputs, output.cast());
+            }
+            if splitter.texts.is_empty() {
+                splitter.add_column(pg_sys::makeBoolConst(true, false), "true".to_owned());
+            }
+            remote_columns = splitter.columns;
+            splitter.refusal.map_or(Ok(splitter.texts), Err)
+        })?;
+        let (template, parameters) = parameters::remove_unused(&template, &deparser.parameters);
+        Ok(Self { template, parameters, remote_columns, outputs, has_enums: deparser.has_enums })
+    }
+
+    /// Returns a list that `copyObject` can copy with the plan.
+    pub unsafe fn to_list(&self) -> *mut List {
+        let bytes = pg_sys::cstring_to_text_with_len(self.template.as_ptr().cast(), self.template.len() as i32);
+        let template = pg_sys::makeConst(pg_sys::BYTEAOID, -1, pg_sys::Oid::INVALID, -1, bytes.into(), false, false);
+        let has_enums = pg_sys::makeBoolConst(self.has_enums, false);
+        let fields = [template.cast(), self.parameters, self.remote_columns, self.outputs, has_enums.cast()];
+        fields.into_iter().fold(std::ptr::null_mut(), |list, field| pg_sys::lappend(list, field.cast()))
+    }
+
+    pub unsafe fn from_list(list: *mut List) -> Self {
+        let fields = ffi::iter_pointers::<List>(list).collect::<Vec<_>>().try_into();
+        let [template, parameters, remote_columns, outputs, has_enums] = fields.expect("the list is from `to_list`");
+        let get_value = |field: *mut List| (*field.cast::<pg_sys::Const>()).constvalue;
+        let template = String::from_utf8_lossy(ffi::get_varlena_bytes(get_value(template))).into_owned();
+        Self { template, parameters, remote_columns, outputs, has_enums: get_value(has_enums).value() != 0 }
+    }
+}
+
+struct Splitter<'a> {
+    deparser: &'a mut Deparser,
+    texts: Vec<String>,
+    columns: *mut List,
+    refusal: Option<String>,
+}
+
+impl Splitter<'_> {
+    /// Returns a reference to the new remote column.
+    unsafe fn add_column(&mut self, node: *mut Node, sql: String) -> *mut Node {
+        self.texts.push(sql);
+        let number = self.texts.len() as i16;
+        let (type_oid, modifier) = (pg_sys::exprType(node), pg_sys::exprTypmod(node));
+        let column = pg_sys::makeVar(pg_sys::INDEX_VAR, number, type_oid, modifier, pg_sys::exprCollation(node), 0);
+        let entry = pg_sys::makeTargetEntry(column.cast(), number, std::ptr::null_mut(), false);
+        self.columns = pg_sys::lappend(self.columns, entry.cast());
+        if self.texts.len() > pg_sys::MaxTupleAttributeNumber as usize {
+            self.refusal = Some(format!("the result needs more than {} columns", pg_sys::MaxTupleAttributeNumber));
+        }
+        column.cast()
+    }
+}
+
+/// Returns `node` with its largest subexpressions that are on the allowlist replaced by remote columns.
+#[pg_guard]
+unsafe extern "C-unwind" fn split_expression(node: *mut Node, context: *mut c_void) -> *mut Node {
+    use NodeTag::*;
+    let splitter = &mut *context.cast::<Splitter>();
+    if splitter.refusal.is_some() || node.is_null() {
+        return node;
+    }
+    let is_required = matches!((*node).type_, T_Var | T_Aggref | T_GroupingFunc | T_WindowFunc | T_SubLink);
+    let is_optional = matches!((*node).type_, T_OpExpr | T_FuncExpr | T_BoolExpr | T_CaseExpr | T_CoalesceExpr);
+    if is_required || is_optional && !parameters::is_parameter(node) {
+        match splitter.deparser.deparse_expression(node) {
+            Ok(sql) => return splitter.add_column(node, sql),
+            Err(reason) if is_required => {
+                splitter.refusal = Some(reason);
+                return node;
+            }
+            Err(_) => {}
+        }
+    }
+    pg_sys::expression_tree_mutator_impl(node, Some(split_expression), context)
+}

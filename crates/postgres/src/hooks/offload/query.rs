@@ -1,0 +1,347 @@
+//! Converts a rewritten query to SQL for a query server: its clauses, relations and column references.
+//!
+//! Tables are named by their ids. Range table entry `N` of the query numbered `Q` has the alias `tQ_N`, and the columns of a
+//! subquery are `c1`, `c2` and so on. No name therefore depends on the search path or on a user's alias.
+
+use std::collections::HashMap;
+
+use pgrx::pg_sys::{self, List, Node, NodeTag, Query, RTEKind, RangeTblEntry, SortGroupClause, TargetEntry};
+use waterline_protocol::offload::TABLE_ID_SCHEMA;
+
+use super::Result;
+use super::allowlist::{self, copy_text, refuse};
+use crate::access::relation;
+use crate::pg::ffi;
+
+/// By column number, why a column of a subquery was replaced by NULL. Only a reference to it makes the statement ineligible.
+type OmittedColumns = HashMap<i16, String>;
+
+struct Level {
+    query: *mut Query,
+    number: usize,
+    omitted_by_range_index: HashMap<i32, OmittedColumns>,
+    /// By name, the index of each WITH query.
+    common_tables: HashMap<String, (usize, OmittedColumns)>,
+}
+
+#[derive(Default)]
+pub struct Deparser {
+    /// The enclosing queries, outermost first.
+    levels: Vec<Level>,
+    query_count: usize,
+    /// The expressions that PostgreSQL evaluates once for each execution.
+    pub parameters: Vec<*mut Node>,
+    /// The operand of the innermost `CASE operand WHEN`.
+    pub case_operand: Option<String>,
+    pub has_enums: bool,
+    pub expression_depth: usize,
+}
+
+pub unsafe fn get_range_entry<'a>(range_table: *mut List, index: i32) -> &'a RangeTblEntry {
+    &*(*(*range_table).elements.add(index as usize - 1)).ptr_value.cast()
+}
+
+/// Returns `items` after `keyword`, or nothing if there are none.
+pub fn format_clause(keyword: &str, items: &[String]) -> String {
+    if items.is_empty() { String::new() } else { format!(" {keyword} {}", items.join(", ")) }
+}
+
+impl Deparser {
+    pub unsafe fn get_current_query<'a>(&self) -> &'a Query {
+        &*self.levels.last().expect("an expression belongs to a query").query
+    }
+
+    /// `deparse_targets` returns the select list. It runs once the relations of `query` are known.
+    pub unsafe fn deparse_query(
+        &mut self,
+        query: *mut Query,
+        deparse_targets: &mut dyn FnMut(&mut Self) -> Result<Vec<String>>,
+    ) -> Result<String> {
+        pg_sys::check_stack_depth();
+        self.query_count += 1;
+        self.levels.push(Level {
+            query,
+            number: self.query_count,
+            omitted_by_range_index: HashMap::new(),
+            common_tables: HashMap::new(),
+        });
+        let sql = self.deparse_clauses(&*query, deparse_targets);
+        self.levels.pop();
+        sql
+    }
+
+    /// Without `omitted_columns`, every column must be on the allowlist.
+    pub unsafe fn deparse_subquery(
+        &mut self,
+        query: *mut Query,
+        omitted_columns: Option<&mut OmittedColumns>,
+    ) -> Result<String> {
+        // A query without GROUP BY would lose its aggregation together with its last aggregate.
+        let mut omitted_columns = omitted_columns.filter(|_| !(*query).hasAggs || !(*query).groupClause.is_null());
+        self.deparse_query(query, &mut |deparser| {
+            let targets = ffi::iter_pointers::<TargetEntry>((*query).targetList).filter(|&target| !(*target).resjunk);
+            let deparse_target =
+                |target: *mut TargetEntry| match (deparser.deparse_expression((*target).expr), &mut omitted_columns) {
+                    (Err(reason), Some(omitted_columns)) => {
+                        omitted_columns.insert((*target).resno, reason);
+                        Ok("NULL".to_owned())
+                    }
+                    (result, _) => result,
+                };
+            targets.map(deparse_target).collect()
+        })
+    }
+
+    unsafe fn deparse_clauses(
+        &mut self,
+        query: &Query,
+        deparse_targets: &mut dyn FnMut(&mut Self) -> Result<Vec<String>>,
+    ) -> Result<String> {
+        if query.commandType != pg_sys::CmdType::CMD_SELECT || !query.rowMarks.is_null() {
+            return Err("the statement locks or changes rows".to_owned());
+        } else if query.hasTargetSRFs {
+            return refuse("a set-returning function");
+        } else if query.limitOption == pg_sys::LimitOption::LIMIT_OPTION_WITH_TIES || query.groupDistinct {
+            return refuse("WITH TIES or GROUP BY DISTINCT");
+        }
+        let mut sql = self.deparse_common_tables(query)?;
+        let relations = if query.setOperations.is_null() {
+            ffi::iter_pointers((*query.jointree).fromlist)
+                .map(|item| self.deparse_from_item(item))
+                .collect::<Result<_>>()?
+        } else {
+            let (operation, first_index) = self.deparse_set_operation(query.setOperations)?;
+            vec![format!("{operation} {}", self.format_alias(first_index))]
+        };
+        let distinct_keys = self.deparse_keys(query.distinctClause)?;
+        sql += &match (query.hasDistinctOn, distinct_keys.is_empty()) {
+            (true, _) => format!(" SELECT DISTINCT ON ({}) ", distinct_keys.join(", ")),
+            (false, false) => " SELECT DISTINCT ".to_owned(),
+            (false, true) => " SELECT ".to_owned(),
+        };
+        let targets = deparse_targets(self)?.into_iter().zip(1..).map(|(sql, number)| format!("{sql} AS c{number}"));
+        sql += &targets.reduce(|list, target| list + ", " + &target).unwrap_or_else(|| "true".to_owned());
+        sql += &format_clause("FROM", &relations);
+        sql += &self.deparse_optional("WHERE", (*query.jointree).quals)?;
+        let group_keys = if query.groupingSets.is_null() {
+            self.deparse_keys(query.groupClause)?
+        } else {
+            self.deparse_grouping_sets(query.groupingSets)?
+        };
+        sql += &format_clause("GROUP BY", &group_keys);
+        sql += &self.deparse_optional("HAVING", query.havingQual)?;
+        sql += &self.deparse_order(query.sortClause, query.targetList)?;
+        sql += &self.deparse_optional("LIMIT", query.limitCount)?;
+        sql += &self.deparse_optional("OFFSET", query.limitOffset)?;
+        Ok(sql.trim_start().to_owned())
+    }
+
+    unsafe fn deparse_common_tables(&mut self, query: &Query) -> Result<String> {
+        let mut definitions = Vec::new();
+        for (index, table) in ffi::iter_pointers::<pg_sys::CommonTableExpr>(query.cteList).enumerate() {
+            if (*table).cterecursive {
+                return refuse("WITH RECURSIVE");
+            }
+            let mut omitted_columns = OmittedColumns::new();
+            let sql = self.deparse_subquery((*table).ctequery.cast(), Some(&mut omitted_columns))?;
+            let level = self.levels.last_mut().expect("the query has a level");
+            level.common_tables.insert(copy_text((*table).ctename), (index, omitted_columns));
+            definitions.push(format!("w{}_{index} AS ({sql})", level.number));
+        }
+        Ok(format_clause("WITH", &definitions))
+    }
+
+    /// Also returns the range table index of the first operand, which the query's select list refers to.
+    unsafe fn deparse_set_operation(&mut self, node: *mut Node) -> Result<(String, i32)> {
+        pg_sys::check_stack_depth();
+        if (*node).type_ == NodeTag::T_RangeTblRef {
+            let index = (*node.cast::<pg_sys::RangeTblRef>()).rtindex;
+            let operand = get_range_entry(self.get_current_query().rtable, index).subquery;
+            return Ok((format!("({})", self.deparse_subquery(operand, None)?), index));
+        }
+        let operation = &*node.cast::<pg_sys::SetOperationStmt>();
+        let keyword = match operation.op {
+            pg_sys::SetOperation::SETOP_UNION => "UNION",
+            pg_sys::SetOperation::SETOP_INTERSECT => "INTERSECT",
+            _ => "EXCEPT",
+        };
+        let (left, first_index) = self.deparse_set_operation(operation.larg)?;
+        let (right, _) = self.deparse_set_operation(operation.rarg)?;
+        Ok((format!("({left} {keyword}{} {right})", if operation.all { " ALL" } else { "" }), first_index))
+    }
+
+    fn format_alias(&self, range_index: i32) -> String {
+        format!("t{}_{range_index}", self.levels.last().expect("a relation belongs to a query").number)
+    }
+
+    unsafe fn deparse_from_item(&mut self, node: *mut Node) -> Result<String> {
+        pg_sys::check_stack_depth();
+        if (*node).type_ == NodeTag::T_RangeTblRef {
+            return self.deparse_relation((*node.cast::<pg_sys::RangeTblRef>()).rtindex);
+        }
+        let join = &*node.cast::<pg_sys::JoinExpr>();
+        let keyword = match join.jointype {
+            pg_sys::JoinType::JOIN_INNER => "JOIN",
+            pg_sys::JoinType::JOIN_LEFT => "LEFT JOIN",
+            pg_sys::JoinType::JOIN_RIGHT => "RIGHT JOIN",
+            pg_sys::JoinType::JOIN_FULL => "FULL JOIN",
+            other => return refuse(format_args!("join type {other}")),
+        };
+        let (left, right) = (self.deparse_from_item(join.larg)?, self.deparse_from_item(join.rarg)?);
+        let condition = if join.quals.is_null() { "true".to_owned() } else { self.deparse_expression(join.quals)? };
+        Ok(format!("({left} {keyword} {right} ON {condition})"))
+    }
+
+    unsafe fn deparse_relation(&mut self, index: i32) -> Result<String> {
+        let (entry, alias) = (get_range_entry(self.get_current_query().rtable, index), self.format_alias(index));
+        let mut omitted_columns = OmittedColumns::new();
+        let source = match entry.rtekind {
+            RTEKind::RTE_FUNCTION => return Ok(format!("{} {alias}(c1)", self.deparse_series(entry)?)),
+            _ if entry.lateral => return refuse("LATERAL"),
+            RTEKind::RTE_VALUES => {
+                let rows = ffi::iter_pointers(entry.values_lists).map(|row| self.deparse_call("", row));
+                let names: Vec<_> = (1..=(*entry.coltypes).length).map(|number| format!("c{number}")).collect();
+                return Ok(format!(
+                    "(VALUES {}) {alias}({})",
+                    rows.collect::<Result<Vec<_>>>()?.join(", "),
+                    names.join(", ")
+                ));
+            }
+            RTEKind::RTE_RELATION => format_table(entry)?,
+            RTEKind::RTE_SUBQUERY => {
+                format!("({})", self.deparse_subquery(entry.subquery, Some(&mut omitted_columns))?)
+            }
+            RTEKind::RTE_CTE => {
+                let level = &self.levels[self.levels.len() - 1 - entry.ctelevelsup as usize];
+                let (table_index, columns) = &level.common_tables[&copy_text(entry.ctename)];
+                omitted_columns.clone_from(columns);
+                format!("w{}_{table_index}", level.number)
+            }
+            _ => return refuse("this kind of FROM item"),
+        };
+        self.levels.last_mut().expect("the query has a level").omitted_by_range_index.insert(index, omitted_columns);
+        // The order of evaluation reveals nothing: no allowed function has a side effect, and errors stay on the server.
+        let policies = self.deparse_expressions(entry.securityQuals)?;
+        Ok(if policies.is_empty() {
+            format!("{source} {alias}")
+        } else {
+            format!("(SELECT * FROM {source} {alias} WHERE {}) {alias}", policies.join(" AND "))
+        })
+    }
+
+    unsafe fn deparse_series(&mut self, entry: &RangeTblEntry) -> Result<String> {
+        const FUNCTIONS: [u32; 6] = [
+            pg_sys::F_GENERATE_SERIES_INT4_INT4,
+            pg_sys::F_GENERATE_SERIES_INT4_INT4_INT4,
+            pg_sys::F_GENERATE_SERIES_INT8_INT8,
+            pg_sys::F_GENERATE_SERIES_INT8_INT8_INT8,
+            pg_sys::F_GENERATE_SERIES_TIMESTAMP_TIMESTAMP_INTERVAL,
+            pg_sys::F_GENERATE_SERIES_TIMESTAMPTZ_TIMESTAMPTZ_INTERVAL,
+        ];
+        if let [function] = ffi::iter_pointers::<pg_sys::RangeTblFunction>(entry.functions).collect::<Vec<_>>()[..]
+            && (*(*function).funcexpr).type_ == NodeTag::T_FuncExpr
+            && let call = &*(*function).funcexpr.cast::<pg_sys::FuncExpr>()
+            && FUNCTIONS.contains(&call.funcid.to_u32())
+            && !entry.funcordinality
+            && super::parameters::is_parameter((*function).funcexpr)
+        {
+            return self.deparse_call("generate_series", call.args);
+        }
+        refuse("a function in FROM other than generate_series of constants")
+    }
+
+    pub unsafe fn deparse_column(&mut self, column: &pg_sys::Var) -> Result<String> {
+        if column.varattno <= 0 {
+            return refuse("a system column or a whole-row reference");
+        }
+        let inner_levels = self.levels.split_off(self.levels.len() - column.varlevelsup as usize);
+        let sql = self.deparse_local_column(column.varno, column.varattno);
+        self.levels.extend(inner_levels);
+        sql
+    }
+
+    unsafe fn deparse_local_column(&mut self, range_index: i32, number: i16) -> Result<String> {
+        let entry = get_range_entry(self.get_current_query().rtable, range_index);
+        let alias = self.format_alias(range_index);
+        let get_definition =
+            |list| ffi::iter_pointers::<Node>(list).nth(number as usize - 1).expect("the column exists");
+        match entry.rtekind {
+            RTEKind::RTE_JOIN => self.deparse_expression(get_definition(entry.joinaliasvars)),
+            RTEKind::RTE_GROUP => self.deparse_expression(get_definition(entry.groupexprs)),
+            RTEKind::RTE_RELATION => {
+                if pg_sys::get_attgenerated(entry.relid, number) as u8 == pg_sys::ATTRIBUTE_GENERATED_VIRTUAL {
+                    return refuse("a virtual generated column");
+                }
+                let name = copy_text(pg_sys::get_attname(entry.relid, number, false));
+                Ok(format!("{alias}.\"{}\"", name.replace('"', "\"\"")))
+            }
+            _ => {
+                let level = self.levels.last().expect("the query has a level");
+                let reason = level.omitted_by_range_index.get(&range_index).and_then(|columns| columns.get(&number));
+                reason.cloned().map_or_else(|| Ok(format!("{alias}.c{number}")), Err)
+            }
+        }
+    }
+
+    unsafe fn get_key_expression(&self, reference: pg_sys::Index) -> *mut Node {
+        (*pg_sys::get_sortgroupref_tle(reference, self.get_current_query().targetList)).expr.cast()
+    }
+
+    /// Deparses the keys of GROUP BY, DISTINCT or PARTITION BY.
+    pub unsafe fn deparse_keys(&mut self, keys: *mut List) -> Result<Vec<String>> {
+        let deparse_key = |key: *mut SortGroupClause| {
+            allowlist::get_operator_name((*key).eqop, pg_sys::Oid::INVALID)?;
+            self.deparse_expression(self.get_key_expression((*key).tleSortGroupRef))
+        };
+        ffi::iter_pointers(keys).map(deparse_key).collect()
+    }
+
+    pub unsafe fn deparse_order(&mut self, keys: *mut List, targets: *mut List) -> Result<String> {
+        let deparse_key = |key: *mut SortGroupClause| {
+            let expression = pg_sys::get_sortgroupclause_expr(key, targets);
+            let sql = self.deparse_expression(expression)?;
+            allowlist::get_operator_name((*key).sortop, pg_sys::exprCollation(expression))?;
+            let direction = if (*key).reverse_sort { "DESC" } else { "ASC" };
+            Ok(format!("{sql} {direction} NULLS {}", if (*key).nulls_first { "FIRST" } else { "LAST" }))
+        };
+        Ok(format_clause("ORDER BY", &ffi::iter_pointers(keys).map(deparse_key).collect::<Result<Vec<_>>>()?))
+    }
+
+    unsafe fn deparse_grouping_sets(&mut self, sets: *mut List) -> Result<Vec<String>> {
+        use pg_sys::GroupingSetKind::*;
+        let deparse_set = |set: *mut pg_sys::GroupingSet| {
+            let (keyword, members) = match (*set).kind {
+                GROUPING_SET_ROLLUP => ("ROLLUP ", self.deparse_grouping_sets((*set).content)),
+                GROUPING_SET_CUBE => ("CUBE ", self.deparse_grouping_sets((*set).content)),
+                GROUPING_SET_SETS => ("GROUPING SETS ", self.deparse_grouping_sets((*set).content)),
+                _ => ("", ffi::iter_integers((*set).content).map(|key| self.deparse_set_member(key as u32)).collect()),
+            };
+            Ok(format!("{keyword}({})", members?.join(", ")))
+        };
+        ffi::iter_pointers(sets).map(deparse_set).collect()
+    }
+
+    /// A key is NULL outside its sets. The query server would treat an equal constant elsewhere in the query as that key.
+    unsafe fn deparse_set_member(&mut self, reference: pg_sys::Index) -> Result<String> {
+        let expression = self.get_key_expression(reference);
+        if super::parameters::is_parameter(expression) {
+            return refuse("a constant in a grouping set");
+        }
+        self.deparse_expression(expression)
+    }
+}
+
+unsafe fn format_table(entry: &RangeTblEntry) -> Result<String> {
+    let table = relation::open_relation(entry.relid);
+    let id = super::request::get_table_id(table.as_ptr())?;
+    let is_partitioned = entry.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE;
+    if !entry.tablesample.is_null() {
+        refuse("TABLESAMPLE")
+    } else if is_partitioned && !entry.inh {
+        refuse("ONLY of a partitioned table")
+    } else if !is_partitioned && entry.inh && (*table.rd_rel).relhassubclass {
+        refuse("a table with inheritance children")
+    } else {
+        Ok(format!("{TABLE_ID_SCHEMA}.\"{}\"", id.0))
+    }
+}

@@ -1,0 +1,32 @@
+"""Observes and controls whether compute nodes send statements to a query server."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import psycopg
+
+from harness.cluster import Cluster
+
+
+@dataclass(frozen=True)
+class Offload:
+    """Both fields are `None` for a statement that reads too few rows."""
+
+    node_name: str | None
+    reason: str | None
+
+
+def explain_offload(connection: psycopg.Connection[Any], sql: str) -> Offload:
+    [([output],)] = connection.execute(f"EXPLAIN (ANALYZE, VERBOSE, FORMAT JSON) {sql}").fetchall()
+    plan = output["Plan"]
+    return Offload(plan.get("Query Server"), plan.get("Not Offloaded") or output.get("Not Offloaded"))
+
+
+def count_offloads(cluster: Cluster) -> float:
+    """Returns the number of statements that query servers have completed for the first compute node."""
+    return cluster.get_metrics("compute-0").get('waterline_client_offloaded_statements_total{outcome="ok"}', 0)
+
+
+def disable_offload(cluster: Cluster) -> None:
+    """Makes new sessions scan on their compute nodes."""
+    cluster.query("ALTER ROLE ALL SET waterline.enable_offload = off")
