@@ -4,12 +4,13 @@ use std::sync::OnceLock;
 
 use metrics::Counter;
 
-use crate::request::Request;
+use crate::request::{FileRequest, Request};
 
 #[derive(Clone, Copy)]
 pub(crate) enum FastPath {
     BackgroundChecks,
     BackgroundLocks,
+    BulkLoad,
     CachedReadCommit,
     ColumnScan,
     DeferredChecks,
@@ -32,6 +33,7 @@ pub(crate) enum FastPath {
 const LABELS: &[&str] = &[
     "background_checks",
     "background_locks",
+    "bulk_load",
     "cached_read_commit",
     "column_scan",
     "deferred_checks",
@@ -55,6 +57,7 @@ impl FastPath {
         match request {
             Request::StartLocks(request) if request.targets.is_empty() => Some(Self::BackgroundChecks),
             Request::StartLocks(_) => Some(Self::BackgroundLocks),
+            Request::Files(FileRequest::Begin(_)) => Some(Self::BulkLoad),
             Request::WriteIntent(_) => Some(Self::Intent),
             Request::Lock(request) if request.targets.len() > 1 => Some(Self::LockBatch),
             Request::CreateSharedScan { .. } => Some(Self::ParallelScan),

@@ -41,7 +41,13 @@ impl FileId {
 
     /// Returns an id made of the Unix time in microseconds and 64 random bits.
     pub fn generate() -> Self {
-        Self(u128::from(crate::clock::get_unix_us()) << 64 | u128::from(rand::random::<u64>()))
+        Self(rand::random::<u64>().into()).with_current_time()
+    }
+
+    /// Returns a new id for the same content, whose checksums cover only the random bits.
+    #[must_use]
+    pub fn with_current_time(self) -> Self {
+        Self(u128::from(crate::clock::get_unix_us()) << 64 | u128::from(self.0 as u64))
     }
 
     /// Returns when [`generate`](Self::generate) was called, by the writer's clock.

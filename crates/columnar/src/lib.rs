@@ -37,4 +37,4 @@ pub use read::{
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
 pub use store::ColumnStore;
 pub use table_files::TableFiles;
-pub use write::{DataFileWriter, WriterOptions, write_delete_file};
+pub use write::{DataFileWriter, MemoryFileWriter, Upload, WriterOptions, write_delete_file};

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use waterline_columnar::manifest::registry::{MemberRegistry, create_registry};
 use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, TieringState};
-use waterline_columnar::manifest::{Edit, Manifest, ManifestReader, NewFiles};
+use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, convert_store_error, get_root_uri};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::{LogClient, NodeContext};
@@ -185,10 +185,10 @@ async fn check_log_reaches_manifest(node: &Node) -> Result<Lsn> {
 async fn check_files_are_stored(node: &Node, edit: &Edit) -> Result<()> {
     let new_files = match edit {
         Edit::Fence => Vec::new(),
-        Edit::Fold(fold) => vec![&fold.files],
-        Edit::Compactions(compactions) => compactions.iter().map(|compaction| &compaction.outputs).collect(),
+        Edit::Fold(fold) => fold.iter_new_files().collect(),
+        Edit::Compactions(compactions) => compactions.iter().flat_map(|each| each.outputs.iter_files()).collect(),
     };
-    let names = new_files.into_iter().flat_map(NewFiles::iter_files).map(|file| file.get_object().0);
+    let names = new_files.into_iter().map(|file| file.get_object().0);
     let Some(name) = names.max_by_key(|name| name.id) else { return Ok(()) };
     loop {
         match node.store.head(&name.to_path()).await {

@@ -103,6 +103,17 @@ impl Server {
         });
     }
 
+    /// The rows of an attachment are readable only from its fold on, which starts at once. Until then the client retries.
+    #[inline]
+    fn check_attachment_loaded(&self, view: &View, table: TableId) -> Result<()> {
+        match view.get_attachment_lsn(table) {
+            lsn if lsn > Lsn::ZERO && lsn > self.cold.get_watermark() => {
+                Err(error!(Unavailable, "the bulk load of table {table} at LSN {lsn} is not tiered yet"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn read_layers<'a>(
         &self,
         view: &View,
@@ -115,6 +126,7 @@ impl Server {
         let mut versions = Vec::with_capacity(key_count);
         let mut pending_reads = BTreeMap::<(TableId, bool), PendingRead>::new();
         for PointRead { table, key, returns_row } in reads {
+            self.check_attachment_loaded(view, table)?;
             versions.push(match view.read_row(&KeyRead { table, key, lsn, disk_access })? {
                 Lookup::Found(Some(version)) if !returns_row => Some(RowVersion { row: Bytes::new(), ..version }),
                 Lookup::Found(version) => version,
@@ -199,7 +211,8 @@ impl Server {
 
     fn get_changes(&self, view: &View, request: &GetChanges, disk_access: DiskAccess) -> Result<Changes> {
         let GetChanges { table, shards, lsn, tiered_lsn, direction, .. } = *request;
-        let horizon = view.get_horizon(&shards)?;
+        self.check_attachment_loaded(view, table)?;
+        let horizon = view.get_table_horizon(table, &shards)?;
         view.check_readable(lsn, horizon)?;
         let is_resident = tiered_lsn.is_some() && view.get_resident_lsn(table, &shards).is_some_and(|min| min <= lsn);
         let base_lsn = request.base_lsn.unwrap_or(if is_resident { Lsn::ZERO } else { horizon });

@@ -70,6 +70,7 @@ impl Replayer {
         let shards = get_assigned_shards(layout, &process);
         server.store.set_replay_position(ReplayPosition::from_control(&control, control.lsn));
         server.store.freeze_memory_table();
+        server.store.record_attachments(&control);
         server.store.serve_shards(&shards, control.lsn);
         server.update_locks(|locks| control.sessions.keys().for_each(|&session| locks.open_session(session)));
         let replayer = Self {
@@ -98,6 +99,9 @@ impl Replayer {
         }
         while !records.is_empty() {
             let (step, rest) = records.split_at(self.apply_step(records).await);
+            if step.iter().any(|(_, record)| matches!(record, Record::Commit(commit) if commit.attaches_files())) {
+                self.server.store.record_attachments(&self.control);
+            }
             let lsn = if rest.is_empty() { batch.through_lsn } else { self.control.lsn };
             self.server.publish_applied_lsn(lsn, |locks| {
                 step.iter().for_each(|(lsn, record)| update_locks(locks, *lsn, record, &self.fetched_shards))

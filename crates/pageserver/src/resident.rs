@@ -190,13 +190,19 @@ impl Residency {
     async fn make_table_local(&mut self, table: TableId, shards: ShardSet) -> Result<bool> {
         let view = self.server.store.get_view();
         let is_declared = self.declared_tables.contains_key(&table);
-        if shards.is_empty() || view.get_resident_lsn(table, &shards).is_some() {
+        if shards.is_empty()
+            || view.get_resident_lsn(table, &shards).is_some()
+            || view.get_attachment_lsn(table) > self.server.get_evictable_lsn()
+        {
             return Ok(true);
         }
-        if !is_declared && !TableId::CATALOG_TABLES.contains(&table) && view.get_horizon(&shards)? == Lsn::ZERO {
+        if !is_declared
+            && !TableId::CATALOG_TABLES.contains(&table)
+            && view.get_table_horizon(table, &shards)? == Lsn::ZERO
+        {
             return Ok(true);
         }
-        if view.get_min_base_lsn(&shards)? == Lsn::ZERO {
+        if view.get_min_base_lsn(table, &shards)? == Lsn::ZERO {
             // The table is empty at LSN 0. The first eviction then builds its copy from the layers, so no read is cold.
             let store = &self.server.store;
             store.add_resident_table(table, store.create_layer_writer()?, Lsn::ZERO, shards)?;

@@ -280,7 +280,10 @@ impl Server {
         let view = self.store.get_view();
         tokio::task::spawn_blocking(move || {
             responder.send(epochs.and_then(|epochs| {
-                let is_below_horizon = request.snapshot_lsn < view.get_min_base_lsn(&request.shards)?;
+                let mut is_below_horizon = false;
+                for ranges in request.ranges.chunk_by(|left, right| left.0 == right.0) {
+                    is_below_horizon |= request.snapshot_lsn < view.get_min_base_lsn(ranges[0].0, &request.shards)?;
+                }
                 if !is_below_horizon {
                     check_ranges_unchanged(&view, &request)?;
                 }

@@ -75,6 +75,7 @@ impl<S: IntentStorage> CommitAssembler<S> {
             | Record::RequestPurge(_)
             | Record::FinishPurge(_)
             | Record::BeginTimeline(_)
+            | Record::FileBlock(_)
             | Record::RaiseClusterVersion(_) => {}
         }
         Ok(None)

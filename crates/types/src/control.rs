@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::job::BulkState;
 use crate::record::{
     CatalogChange, Lease, LeaseHolder, SequenceDefinition, SequenceRange, SequenceState, SingletonRole, Watermark,
 };
@@ -77,6 +78,8 @@ pub struct ControlState {
     pub commit_unix_us: u64,
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub fenced_sessions: FencedSessions,
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub bulk: BulkState,
 }
 
 /// Which process serves what.
@@ -153,6 +156,9 @@ impl ControlState {
             }
             Record::Commit(commit) => self.validate_transaction(commit.transaction, || self.validate_commit(commit)),
             Record::Intent(intent) => self.validate_transaction(intent.transaction, || self.validate_intent(intent)),
+            Record::FileBlock(block) => {
+                self.validate_transaction(block.transaction, || self.bulk.validate_block(block))
+            }
             Record::Abort { transaction, .. } => self.validate_transaction(*transaction, || ValidationOutcome::Append),
             Record::AllocateSequence { sequence, definition, count } => {
                 match get_sequence_range(self.sequences.get(sequence), definition, *count) {
@@ -267,7 +273,7 @@ impl ControlState {
         if let Some(error) = commit.catalog_changes.iter().find_map(|change| self.check_precondition(change)) {
             return abort(error);
         }
-        if let Err(error) = self.check_descriptor_bytes(commit) {
+        if let Err(error) = self.check_descriptor_bytes(commit).and_then(|()| self.check_job_changes(commit)) {
             return abort(error);
         }
         let logged_count = self.get_intent_count(commit.transaction);
@@ -391,7 +397,9 @@ impl ControlState {
 
     /// Returns the position above which the log is needed to continue from this state.
     pub fn get_restart_lsn(&self) -> Lsn {
-        self.open_intents.values().map(|intents| Lsn(intents.first_lsn.0 - 1)).min().unwrap_or(self.lsn)
+        let file_lsns = self.bulk.iter_incomplete_files().map(|file| file.first_lsn);
+        let first_lsns = self.open_intents.values().map(|intents| intents.first_lsn).chain(file_lsns);
+        first_lsns.min().map_or(self.lsn, |lsn| Lsn(lsn.0 - 1))
     }
 
     /// Applies the record at `lsn`. Returns the range that an `AllocateSequence` record takes.
@@ -405,6 +413,7 @@ impl ControlState {
                 intents.count = intent.index + 1;
                 intents.byte_count += intent.writes.as_bytes().len() as u64;
             }
+            Record::FileBlock(block) => self.bulk.apply_block(lsn, block),
             Record::Abort { transaction, reason } => self.decide_transaction(*transaction, Err(reason.clone())),
             Record::OpenSession { client_name } => {
                 let session = Session {
@@ -419,6 +428,7 @@ impl ControlState {
                     self.fenced_sessions.insert_session(*session, &state);
                 }
                 self.open_intents.retain(|transaction, _| transaction.session != *session);
+                self.bulk.transfers.retain(|transaction, _| transaction.session != *session);
                 self.leases.retain(|holder, _| holder.get_session() != Some(*session));
                 self.lease_versions.remove(&Some(*session));
             }
@@ -472,6 +482,7 @@ impl ControlState {
                 self.leases.retain(|_, lease| lease.expiry_unix_ms.is_none_or(|expiry| expiry > *now_unix_ms));
                 let allowed_floor = self.get_min_leased_lsn(*now_unix_ms).min(*floor);
                 self.retention_floor = self.retention_floor.max(allowed_floor);
+                self.remove_unreadable_attachments();
             }
         }
         None
@@ -501,9 +512,11 @@ impl ControlState {
                     continue;
                 }
                 CatalogChange::RequireUnwritten(..) | CatalogChange::RequireSequenceState(..) => continue,
+                CatalogChange::Job(_) => continue,
             }
             self.schema_lsn = self.lsn;
         }
+        self.apply_job_changes(commit);
     }
 
     fn edit_table(&mut self, id: TableId, edit: impl FnOnce(&mut TableDescriptor)) {
@@ -517,7 +530,8 @@ impl ControlState {
         });
     }
 
-    fn put_table(&mut self, mut table: TableDescriptor) {
+    /// Stores `table` as a commit at the current position would.
+    pub fn put_table(&mut self, mut table: TableDescriptor) {
         table.version = self.lsn;
         if let Some(old_table) = self.tables.get(&table.id) {
             table.keep_field_ids(old_table);
@@ -545,6 +559,7 @@ impl ControlState {
 
     fn decide_transaction(&mut self, transaction: TransactionId, result: Result<Lsn>) {
         self.open_intents.remove(&transaction);
+        self.bulk.transfers.remove(&transaction);
         if let Some(session) = self.sessions.get_mut(&transaction.session) {
             let TransactionId { slot, sequence, .. } = transaction;
             if session.outcomes.len() <= slot as usize {

@@ -33,6 +33,10 @@ define_id! {
     SessionId(u64)
 }
 define_id! {
+    /// A bulk job. It is the LSN of the commit that opened the job.
+    JobId(u64)
+}
+define_id! {
     /// A table or index in storage. Never reused: TRUNCATE and table rewrites allocate a new one.
     TableId(u32)
 }

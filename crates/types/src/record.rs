@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::job::{FileBlock, JobChange};
 use crate::versions::deserialize_since;
 use crate::{
     ClusterId, ClusterVersion, Epoch, Error, LeaseChange, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId,
@@ -15,7 +16,6 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "most records are commits, and a box would add an allocation to each")]
 pub enum Record {
     Commit(Commit),
     Intent(Intent),
@@ -81,12 +81,14 @@ pub enum Record {
     BeginTimeline(u64),
     /// Finalizes an upgrade. The records that follow it, also in its own batch, are encoded in this version.
     RaiseClusterVersion(ClusterVersion),
+    FileBlock(FileBlock),
 }
 
 impl Record {
     /// Returns the lowest cluster version in which the leader may append the record.
     pub fn get_required_version(&self) -> u32 {
         match self {
+            Self::Commit(commit) if commit.get_job_change().is_some() => 4,
             Self::Commit(commit) => commit.get_required_version(),
             Self::Intent(_)
             | Self::Abort { .. }
@@ -108,7 +110,7 @@ impl Record {
             | Self::RequestPurge(_)
             | Self::FinishPurge(_)
             | Self::BeginTimeline(_) => 3,
-            Self::RaiseClusterVersion(_) => 4,
+            Self::RaiseClusterVersion(_) | Self::FileBlock(_) => 4,
         }
     }
 
@@ -222,6 +224,8 @@ pub enum CatalogChange {
     InvalidateIndex(TableId),
     /// Like `InvalidateIndex`, but sets `IndexCoverage::Unmaintained`.
     EndIndexMaintenance(TableId),
+    /// Does not advance the schema position.
+    Job(JobChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ pub(super) struct BackgroundRequests {
     locks: Option<Task<Grant>>,
     /// Oldest first.
     intents: VecDeque<Task<()>>,
+    pub files: Option<super::files::FileTransfer>,
 }
 
 impl BackgroundRequests {

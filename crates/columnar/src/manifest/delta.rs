@@ -12,7 +12,7 @@ use waterline_types::schema::MOVED_ROWS;
 use waterline_types::versions::deserialize_since;
 use waterline_types::{ClusterIdentity, ControlState, Epoch, Lsn, Result, SequenceId, TableDescriptor, TableId, error};
 
-use super::Manifest;
+use super::{Manifest, StagingEdit};
 use crate::{DataFile, DeleteFile, FileId, FileInfo, TableFiles};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,15 @@ pub struct FoldEdit {
     pub catalog_edits: Vec<CatalogEdit>,
     pub replaced_sequences: Vec<ReplacedSequence>,
     pub files: NewFiles,
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub staging: StagingEdit,
+}
+
+impl FoldEdit {
+    /// Iterates over the files that the fold has uploaded.
+    pub fn iter_new_files(&self) -> impl Iterator<Item = &FileInfo> {
+        self.files.iter_files().chain(self.staging.files.iter().map(|(_, file)| &file.info))
+    }
 }
 
 /// The state that a sequence had when the record at `lsn` dropped it or set it.
@@ -119,8 +128,8 @@ impl Manifest {
         }
     }
 
-    fn validate_new_files(&self, files: &NewFiles) -> Result<()> {
-        match files.iter_files().find(|file| file.name.id < self.min_new_file_id) {
+    fn validate_new_files<'a>(&self, mut files: impl Iterator<Item = &'a FileInfo>) -> Result<()> {
+        match files.find(|file| file.name.id < self.min_new_file_id) {
             Some(file) => Err(error!(
                 SnapshotTooOld,
                 "file {} is too old to publish and may have been collected; check its writer's clock", file.name
@@ -144,7 +153,7 @@ impl Manifest {
                 return Err(error!(SerializationFailure, "the fold deletes from file {id}, which was compacted"));
             }
         }
-        self.validate_new_files(&fold.files)
+        self.validate_new_files(fold.iter_new_files())
     }
 
     /// A data file's deletes only accumulate, so equal live row counts prove that the outputs carry all of them.
@@ -173,7 +182,7 @@ impl Manifest {
                 "compaction leaves table {table} with {actual_count} live rows instead of {expected_count}"
             ));
         }
-        self.validate_new_files(&compaction.outputs)
+        self.validate_new_files(compaction.outputs.iter_files())
     }
 
     /// Returns the next manifest.
@@ -239,9 +248,10 @@ impl Manifest {
         for file in &fold.files.delete_files {
             self.get_table_mut(file.info.name.table).insert_delete_file(file.clone());
         }
+        self.apply_staging_edit(&fold.staging);
     }
 
-    fn get_table_mut(&mut self, table: TableId) -> &mut TableFiles {
+    pub(super) fn get_table_mut(&mut self, table: TableId) -> &mut TableFiles {
         Arc::make_mut(self.tables.entry(table).or_default())
     }
 }

@@ -10,6 +10,7 @@ mod ownership;
 mod reader;
 pub mod registry;
 pub mod rpc;
+mod staged;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use waterline_types::{ClusterIdentity, ControlState, Epoch, Lsn, SequenceId, Tab
 
 pub use delta::{CatalogEdit, CompactionEdit, Delta, Edit, FoldEdit, NewFiles, ReplacedSequence};
 pub use reader::ManifestReader;
+pub use staged::{StagedFiles, StagingEdit};
 
 use crate::{FileId, FileInfo, TableFiles};
 
@@ -53,6 +55,8 @@ pub struct Manifest {
     /// The cluster that wrote this manifest.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub cluster: Option<ClusterIdentity>,
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub staged_files: StagedFiles,
 }
 
 impl Manifest {
@@ -105,9 +109,10 @@ impl Manifest {
         self.tables.values().flat_map(|files| iter_table_files(files))
     }
 
-    /// Iterates over the ids of the files, and of their packs with repetitions.
+    /// Iterates over the ids of the files, staged ones included, and of their packs with repetitions.
     pub fn iter_object_ids(&self) -> impl Iterator<Item = FileId> {
-        self.iter_files().flat_map(|file| [file.name.id].into_iter().chain(file.pack.map(|pack| pack.id)))
+        let files = self.iter_files().chain(self.staged_files.iter_files().map(|file| &file.info));
+        files.flat_map(|file| [file.name.id].into_iter().chain(file.pack.map(|pack| pack.id)))
     }
 
     pub fn get_file_count(&self) -> usize {

@@ -148,6 +148,7 @@ impl Selection {
         let positions = group.to_positions(&rows);
         let mut block = Block {
             first_location: RowLocation { file: group.file.name.id, position: positions.start },
+            min_lsn: group.file.min_lsn,
             value_column_count: group.directory.value_column_count,
             arrays,
             visible: BooleanBuffer::new_set(0),
@@ -167,7 +168,8 @@ impl Selection {
                 indexes.take_while(|&index| keys.value(index) == masked_key).for_each(|i| visible.set_bit(i, false));
             }
         }
-        block.visible = visible.finish();
+        let is_committed = group.file.min_lsn <= self.view.get_lsn();
+        block.visible = if is_committed { visible.finish() } else { BooleanBuffer::new_unset(rows.len()) };
         let view_lsn = self.view.get_lsn().0 as i64;
         if let Some(lsns) = block.get_lsns(HiddenColumn::Lsn).filter(|_| group.file.max_lsn > self.view.get_lsn()) {
             block.visible = &block.visible & &BooleanBuffer::collect_bool(lsns.len(), |index| lsns[index] <= view_lsn);
@@ -209,6 +211,8 @@ impl Iterator for Blocks {
 
 pub(super) struct Block {
     first_location: RowLocation,
+    /// Replaces the LSN 0 in the file of a bulk job.
+    min_lsn: Lsn,
     value_column_count: usize,
     /// Sorted by column index.
     arrays: Vec<(usize, ArrayRef)>,
@@ -257,7 +261,8 @@ impl Block {
                 |position| self.get_array(position).is_some(),
                 &mut buffer,
             )?;
-            let (lsn, position) = (Lsn(lsns[index] as u64), self.first_location.position + index as u64);
+            let (lsn, position) =
+                (Lsn(lsns[index] as u64).max(self.min_lsn), self.first_location.position + index as u64);
             rows.push(PackedRow { key_start, row_start, row_end: buffer.len(), lsn, position });
         }
         if direction == Direction::Backward {

@@ -403,7 +403,8 @@ impl Search<'_> {
             let Value::Int(lsn) = get_value(directory.get_column_index(HiddenColumn::Lsn)) else {
                 return Err(group.convert_error("a row has no LSN"));
             };
-            let lsn = Lsn(lsn as u64);
+            // The file of a bulk job stores LSN 0.
+            let lsn = Lsn(lsn as u64).max(group.file.min_lsn);
             if lsn > self.view.get_lsn() || probe.known_lsn.is_some_and(|known_lsn| known_lsn != lsn) {
                 continue;
             }

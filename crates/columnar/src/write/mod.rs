@@ -6,6 +6,7 @@ mod delete_file;
 mod encoder;
 mod encodings;
 mod footer;
+mod memory_file;
 mod page_copies;
 mod upload;
 
@@ -13,6 +14,8 @@ pub use data_file::DataFileWriter;
 pub use delete_file::write_delete_file;
 pub(crate) use delete_file::{decode_delete_key, encode_delete_key};
 pub(crate) use footer::FooterVerifier;
+pub use memory_file::MemoryFileWriter;
+pub use upload::Upload;
 
 /// The layout of a file. Readers accept any layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,7 +14,7 @@ const PART_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_PARTS: usize = 4;
 
 /// Dropping an unfinished upload aborts it. The object exists only after `finish`.
-pub(super) struct Upload {
+pub struct Upload {
     store: Arc<dyn ObjectStore>,
     name: FileName,
     next_part: PutPayloadMut,

@@ -127,6 +127,7 @@ impl Database {
         let descriptor = Some(Arc::new(self.table.clone()));
         let fold = FoldEdit {
             replaced_sequences: Vec::new(),
+            staging: Default::default(),
             base_watermark,
             control: ControlState { lsn: self.lsn, ..Default::default() },
             catalog_edits: vec![CatalogEdit { lsn: base_watermark.next(), table: TABLE, descriptor }],

@@ -3,12 +3,19 @@
 //! Once a disk is half full, the admitted rate is its remaining room divided by [`SLOW_FILL_SECONDS`]. The rate settles
 //! where it equals the rate of folding. If folding has stopped, the room runs out and writes are refused.
 //!
+//! Short transactions go first. Each [`WriteClass`] waits in its own queue, bulk writes get only the rate that short ones
+//! leave, and they stop at a lower level. So no bulk write takes the last room from a short one.
+//!
 //! Records without row data or attachments pass for longer, but every record that a client can cause has a limit. The room above the
 //! last limit is kept for the records that lead to a truncation.
 
+use waterline_types::control::ValidationOutcome;
+use waterline_types::job::FileBlock;
 use waterline_types::record::Attachment;
 use waterline_types::{ControlState, Error, NodeName, Record, Result, SequenceId, error};
 
+use super::file_admission::FileAdmission;
+use super::sequencer::MAX_DELAY_TICKS;
 use super::{Attempt, DiskBudget};
 use crate::consensus::TICK_MS;
 
@@ -19,6 +26,32 @@ const FAST_FILL_SECONDS: u64 = 1;
 const MIN_RATE_DIVISOR: u64 = 100;
 /// The ticks for which unused allowance accumulates.
 const BURST_TICKS: i64 = 5;
+/// A commit with more row data is a bulk write.
+const MAX_SHORT_WRITE_BYTES: usize = 128 << 10;
+/// The shares of a disk's limit at which no bulk transaction starts, and at which those that have started are refused.
+const BULK_START_PERCENT: u64 = 70;
+const BULK_LIMIT_PERCENT: u64 = 90;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum WriteClass {
+    Short,
+    /// A later intent. The log cannot be truncated until its transaction ends.
+    BulkContinuation,
+    /// A large commit, or a first intent.
+    BulkStart,
+}
+
+impl WriteClass {
+    /// By priority.
+    pub const ALL: [Self; 3] = [Self::Short, Self::BulkContinuation, Self::BulkStart];
+}
+
+/// The new row data and attachments of a commit or an intent.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct MeteredWrite {
+    pub class: WriteClass,
+    pub byte_count: usize,
+}
 
 #[derive(Clone, Debug)]
 pub struct DiskUsage {
@@ -31,6 +64,10 @@ pub struct DiskUsage {
 impl DiskUsage {
     fn get_free_bytes(&self) -> u64 {
         self.limit_bytes.saturating_sub(self.untiered_bytes)
+    }
+
+    fn get_bytes_below_percent(&self, percent: u64) -> u64 {
+        (self.limit_bytes / 100 * percent).saturating_sub(self.untiered_bytes)
     }
 
     fn is_half_full(&self) -> bool {
@@ -56,6 +93,13 @@ pub(super) struct Admission {
     allowance_bytes: i64,
     /// A larger write is refused.
     free_bytes: u64,
+    /// The same two for bulk writes. Short writes reduce them too.
+    bulk_allowance_bytes: i64,
+    bulk_free_bytes: u64,
+    /// For how long a disk has been at `BULK_START_PERCENT`.
+    bulk_stall_ticks: u64,
+    files: FileAdmission,
+    tiering_delay: String,
     refuses_transactions: bool,
     refuses_control_records: bool,
     is_slowed: bool,
@@ -64,13 +108,22 @@ pub(super) struct Admission {
     cause: String,
 }
 
-/// Returns the size of the new row data and attachments in `record`. Only [`Admission::check_reserve`] limits the records without any.
-pub(super) fn get_metered_bytes(record: &Record) -> Option<usize> {
+/// Only [`Admission::check_reserve`] and [`Admission::decide_block`] limit the records for which it returns `None`.
+pub(super) fn get_metered_write(record: &Record) -> Option<MeteredWrite> {
     let attachment_bytes = match record {
         Record::Commit(commit) => commit.attachments.iter().map(Attachment::get_memory_size).sum(),
         _ => 0,
     };
-    record.get_writes().map(|writes| writes.as_bytes().len() + attachment_bytes).filter(|&byte_count| byte_count > 0)
+    let byte_count = record
+        .get_writes()
+        .map(|writes| writes.as_bytes().len() + attachment_bytes)
+        .filter(|&byte_count| byte_count > 0)?;
+    let class = match record {
+        Record::Commit(_) if byte_count <= MAX_SHORT_WRITE_BYTES => WriteClass::Short,
+        Record::Intent(intent) if intent.index > 0 => WriteClass::BulkContinuation,
+        _ => WriteClass::BulkStart,
+    };
+    Some(MeteredWrite { class, byte_count })
 }
 
 /// The transcoder keeps undecided intents on its disk, and no fold can free them. Returns the abort record that
@@ -94,6 +147,11 @@ impl Admission {
         let slowest_disk = disks.iter().min_by_key(|disk| disk.get_bytes_per_second()).expect("there is a disk");
         let bytes_per_tick = (slowest_disk.get_bytes_per_second() / 1000 * TICK_MS).max(1) as i64;
         self.allowance_bytes = (self.allowance_bytes + bytes_per_tick).min(bytes_per_tick * BURST_TICKS);
+        self.bulk_allowance_bytes = (self.bulk_allowance_bytes + bytes_per_tick).min(bytes_per_tick * BURST_TICKS);
+        let get_min_room = |percent| disks.iter().map(|disk| disk.get_bytes_below_percent(percent)).min().unwrap_or(0);
+        self.bulk_free_bytes = get_min_room(BULK_LIMIT_PERCENT);
+        self.bulk_stall_ticks = if get_min_room(BULK_START_PERCENT) > 0 { 0 } else { self.bulk_stall_ticks + 1 };
+        tiering_delay.clone_into(&mut self.tiering_delay);
         let fullest_disk = disks.iter().min_by_key(|disk| disk.get_free_bytes()).expect("there is a disk");
         self.free_bytes = fullest_disk.get_free_bytes();
         self.is_slowed = slowest_disk.is_half_full() || fullest_disk.is_half_full();
@@ -107,10 +165,12 @@ impl Admission {
     pub fn update_reserve(&mut self, log_bytes: u64, budget: DiskBudget) {
         self.refuses_transactions = log_bytes >= budget.get_max_transaction_log_bytes();
         self.refuses_control_records = log_bytes >= budget.get_max_control_log_bytes();
+        self.files.update_usage(log_bytes, budget);
     }
 
     /// Refuses the writes beyond `free_bytes` until the next update.
     pub fn limit_to_file_system(&mut self, node: &NodeName, free_bytes: u64) {
+        self.bulk_free_bytes = self.bulk_free_bytes.min(free_bytes);
         if free_bytes < self.free_bytes {
             self.free_bytes = free_bytes;
             self.cause = format!("the file system of {node} has only {free_bytes} bytes free for the log");
@@ -120,6 +180,7 @@ impl Admission {
     /// Refuses all transactions until the next update.
     pub fn refuse_all(&mut self, cause: String) {
         (self.free_bytes, self.is_slowed, self.refuses_transactions, self.cause) = (0, true, true, cause);
+        self.bulk_free_bytes = 0;
     }
 
     /// Fails if `record` would take room that is reserved for more important ones.
@@ -134,7 +195,8 @@ impl Admission {
             _ => None,
         };
         match record {
-            // Undecided intents hold back the truncation.
+            // Undecided intents and incomplete files hold back the truncation.
+            _ if transaction.is_some_and(|transaction| state.bulk.transfers.contains_key(&transaction)) => Ok(()),
             _ if transaction.is_some_and(|transaction| state.open_intents.contains_key(&transaction)) => Ok(()),
             Record::Commit(_) if attempt == Attempt::First => Err(self.refuse_write()),
             // A compute node needs OIDs before it serves reads.
@@ -164,18 +226,39 @@ impl Admission {
         self.is_slowed.then(|| format!("writes are {effect}: {}", self.cause))
     }
 
-    pub fn decide_write(&self, byte_count: usize) -> Decision {
-        match (byte_count as u64 > self.free_bytes, self.allowance_bytes > 0) {
+    pub fn decide_write(&self, write: MeteredWrite) -> Decision {
+        let (free_bytes, has_allowance) = match write.class {
+            WriteClass::Short => (self.free_bytes, self.allowance_bytes > 0),
+            WriteClass::BulkContinuation => (self.bulk_free_bytes, self.bulk_allowance_bytes > 0),
+            WriteClass::BulkStart if self.bulk_stall_ticks > MAX_DELAY_TICKS => return Decision::Refuse,
+            WriteClass::BulkStart => {
+                (self.bulk_free_bytes, self.bulk_allowance_bytes > 0 && self.bulk_stall_ticks == 0)
+            }
+        };
+        match (write.byte_count as u64 > free_bytes, has_allowance) {
             (true, _) => Decision::Refuse,
             (false, true) => Decision::Admit,
             (false, false) => Decision::Delay,
         }
     }
 
-    pub fn charge_write(&mut self, byte_count: usize) {
-        self.allowance_bytes -= byte_count as i64;
+    pub fn decide_block(&self, state: &ControlState, block: &FileBlock) -> ValidationOutcome {
+        self.files.decide_block(&state.bulk, block, self.bulk_free_bytes, &self.tiering_delay)
+    }
+
+    /// `byte_count` is the encoded size of the appended `record`.
+    pub fn charge_record(&mut self, record: &Record, byte_count: usize) {
+        match get_metered_write(record) {
+            Some(write) => {
+                self.allowance_bytes -= if write.class == WriteClass::Short { byte_count as i64 } else { 0 };
+                self.bulk_allowance_bytes -= byte_count as i64;
+                self.is_refusing = false;
+            }
+            None if matches!(record, Record::FileBlock(_)) => self.files.charge_block(byte_count),
+            None => return,
+        }
         self.free_bytes = self.free_bytes.saturating_sub(byte_count as u64);
-        self.is_refusing = false;
+        self.bulk_free_bytes = self.bulk_free_bytes.saturating_sub(byte_count as u64);
     }
 
     pub fn refuse_write(&mut self) -> Error {

@@ -20,6 +20,11 @@ impl DiskBudget {
         self.0 / 10 * 7
     }
 
+    /// No file of a bulk job starts while the log is this large. With that file it stays below the size that slows writes.
+    pub fn get_max_job_log_bytes(self) -> u64 {
+        self.0 / 100 * 31
+    }
+
     /// Commits without writes and changes of sequences are refused while the log is this large.
     pub fn get_max_transaction_log_bytes(self) -> u64 {
         self.0 / 100 * 78

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use waterline_protocol::batch::{BatchEncoder, Compression, decode_batch};
 use waterline_protocol::log::{FeedFilter, Fetch};
+use waterline_types::job::FileBlock;
 use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterVersion, Commit, Intent, Lsn, Record, Result, SHARD_COUNT, ShardSet};
 
@@ -65,6 +66,7 @@ fn filter_record(record: &Record, shards: &ShardSet) -> Option<Record> {
         Record::Intent(intent) => {
             Some(Record::Intent(Intent { writes: intent.writes.filter_by_shard(shards), ..*intent }))
         }
+        Record::FileBlock(block) => Some(Record::FileBlock(FileBlock { bytes: Bytes::new(), ..*block })),
         Record::Abort { .. }
         | Record::OpenSession { .. }
         | Record::FenceSession(_)

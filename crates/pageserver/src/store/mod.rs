@@ -193,13 +193,25 @@ impl Store {
 
     fn link_resident_table(&self, table: TableId, layer: StackedLayer, lsn: Lsn) -> bool {
         self.update_view(|view| {
-            let is_usable = view.get_min_base_lsn(&layer.visibility.shards).is_ok_and(|base_lsn| base_lsn <= lsn);
+            let is_usable =
+                view.get_min_base_lsn(table, &layer.visibility.shards).is_ok_and(|base_lsn| base_lsn <= lsn);
             if is_usable {
                 view.resident_tables.insert(table, ResidentTable { layer, lsn });
                 view.deleted_ranges.clear_table(table);
             }
             is_usable
         })
+    }
+
+    /// Raises the horizon of each table to its last attachment in `control`, through which the store must have applied.
+    pub fn record_attachments(&self, control: &ControlState) {
+        let attachments = control.bulk.attachments.iter().map(|(&table, lsns)| (table, lsns.start));
+        self.update_view(|view| {
+            // A cold read from before the attachment must not cache an absent key above later versions.
+            self.freeze_active(view);
+            view.attachment_lsns = Arc::new(attachments.collect());
+            view.last_attachment_lsn = view.attachment_lsns.values().copied().max().unwrap_or_default();
+        });
     }
 
     pub fn remove_resident_table(&self, table: TableId) {
@@ -230,6 +242,8 @@ impl Store {
         let mut current = self.view.write();
         let mut view = View::clone(&current);
         let result = update(&mut view);
+        let View { resident_tables, attachment_lsns, .. } = &mut view;
+        resident_tables.retain(|table, copy| attachment_lsns.get(table).is_none_or(|&lsn| lsn <= copy.lsn));
         view.layer_map = Arc::new(LayerMap::build(&view.layers));
         self.mark_aging_layers(&mut view);
         let previous = std::mem::replace(&mut *current, Arc::new(view));

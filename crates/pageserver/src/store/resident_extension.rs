@@ -34,7 +34,7 @@ impl Store {
         inputs.extend(view.iter_all_layers().filter(|layer| layer.list_tables().contains(&table)).cloned());
         let mut missing_shards = shards.subtract(&view.get_resident_shards(table));
         for TransferredRows { writer, shards, min_lsn } in parts {
-            let base_lsn = view.get_min_base_lsn(&shards)?;
+            let base_lsn = view.get_min_base_lsn(table, &shards)?;
             if base_lsn > min_lsn {
                 return Err(error!(BelowHorizon, "the rows were read at LSN {min_lsn}, below the horizon {base_lsn}"));
             }

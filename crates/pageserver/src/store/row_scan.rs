@@ -90,7 +90,7 @@ impl View {
         mut visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
     ) -> Result<RowScanResult> {
         let ScanBounds { table, shards, base_lsn, lsn, .. } = *bounds;
-        let horizon = self.get_horizon(&shards)?;
+        let horizon = self.get_table_horizon(table, &shards)?;
         self.check_readable(lsn, horizon)?;
         let omitted_lsn = if base_lsn == Lsn::ZERO { lsn } else { tiered_lsn.max(base_lsn).min(lsn) };
         let needs_resident_copy = base_lsn < horizon;

@@ -45,6 +45,10 @@ pub struct View {
     /// By shard. Every version above the horizon is in the layers, except as `history_lsn` and `purged_lsn` say.
     /// `Lsn::MAX` if the shard is not served.
     pub(super) horizons: Vec<Lsn>,
+    /// The last attachment of files to each table that has had one. The layers lack those rows, so it is the table's lowest
+    /// horizon, and no resident copy is older.
+    pub(super) attachment_lsns: Arc<BTreeMap<TableId, Lsn>>,
+    pub(super) last_attachment_lsn: Lsn,
     /// The highest LSN that was evicted.
     pub(super) evicted_lsn: Lsn,
     /// Versions that were replaced at or below this LSN may be missing, so reads below it are refused.
@@ -82,6 +86,8 @@ impl View {
             resident_tables: BTreeMap::new(),
             deleted_ranges: DeletedRanges::default(),
             horizons: vec![Lsn::MAX; SHARD_COUNT],
+            attachment_lsns: Arc::default(),
+            last_attachment_lsn: Lsn::ZERO,
             evicted_lsn: Lsn::ZERO,
             history_lsn: Lsn::ZERO,
             purged_lsn: Lsn::ZERO,
@@ -116,7 +122,17 @@ impl View {
 
     /// Returns an applied LSN from which the view answers reads in every served shard.
     pub fn get_evicted_lsn(&self) -> Lsn {
-        self.evicted_lsn.max(self.history_lsn)
+        self.evicted_lsn.max(self.history_lsn).max(self.last_attachment_lsn)
+    }
+
+    #[inline]
+    pub fn get_attachment_lsn(&self, table: TableId) -> Lsn {
+        self.attachment_lsns.get(&table).copied().unwrap_or_default()
+    }
+
+    /// Returns the position above which the layers have every version of `table` in `shards`.
+    pub fn get_table_horizon(&self, table: TableId, shards: &ShardSet) -> Result<Lsn> {
+        Ok(self.get_horizon(shards)?.max(self.get_attachment_lsn(table)))
     }
 
     pub fn get_max_horizon(&self) -> Lsn {
@@ -137,9 +153,9 @@ impl View {
         shards.iter().try_fold(Lsn::ZERO, |horizon, shard| Ok(horizon.max(self.get_shard_horizon(shard)?)))
     }
 
-    /// Returns the lowest LSN above which the layers show every changed key in `shards`, deleted ones included.
-    pub fn get_min_base_lsn(&self, shards: &ShardSet) -> Result<Lsn> {
-        Ok(self.get_horizon(shards)?.max(self.purged_lsn))
+    /// Returns the lowest LSN above which the layers show every changed key of `table` in `shards`, deleted ones included.
+    pub fn get_min_base_lsn(&self, table: TableId, shards: &ShardSet) -> Result<Lsn> {
+        Ok(self.get_table_horizon(table, shards)?.max(self.purged_lsn))
     }
 
     #[inline]
@@ -184,17 +200,24 @@ impl View {
     pub fn read_row(&self, read: &KeyRead<'_>) -> Result<Lookup> {
         let KeyRead { table, key, lsn, .. } = *read;
         let shard = ShardId::for_key(key);
-        let horizon = self.get_shard_horizon(shard)?;
+        let attachment_lsn = self.get_attachment_lsn(table);
+        // An attached file may have inserted the key again.
+        let is_current = |version: &Version| version.row.is_some() || version.lsn >= attachment_lsn;
+        let horizon = self.get_shard_horizon(shard)?.max(attachment_lsn);
         self.check_readable(lsn, horizon)?;
         let hash = KeyHash::new(table, key);
         let Probe { version, mut has_newer_version } = self.active.probe_key(read, hash);
-        if let Some(version) = version {
+        let needs_layers = version.is_none();
+        if let Some(version) = version.filter(is_current) {
             return Ok(version.into());
         }
-        for (_, layer) in self.find_layers(table, key, shard) {
+        for (_, layer) in self.find_layers(table, key, shard).take_while(|_| needs_layers) {
             let probe = layer.probe_key(read, hash)?;
             has_newer_version |= probe.has_newer_version;
             if let Some(version) = probe.version {
+                if !is_current(&version) {
+                    break;
+                }
                 if layer.is_aging && !has_newer_version && !self.resident_tables.contains_key(&table) {
                     self.active.cache_version(table, Entry { key, lsn: version.lsn, row: version.row.as_deref() });
                 }
@@ -226,7 +249,7 @@ impl View {
         bounds: &ScanBounds,
         visit: impl FnMut(Entry<'_>) -> Result<ControlFlow<()>>,
     ) -> Result<ControlFlow<()>> {
-        let min_base_lsn = self.get_min_base_lsn(&bounds.shards)?;
+        let min_base_lsn = self.get_min_base_lsn(bounds.table, &bounds.shards)?;
         if bounds.base_lsn < min_base_lsn {
             return Err(error!(BelowHorizon, "base {} is below the eviction horizon {min_base_lsn}", bounds.base_lsn));
         }

@@ -4,6 +4,7 @@
 //! point: the local commit that follows only records catalog changes that the log already holds.
 
 pub mod barrier;
+mod bulk;
 pub mod catalog;
 pub mod handle;
 pub mod lock_releases;
@@ -54,6 +55,7 @@ static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCe
 static NESTING_LEVEL: BackendLocal<Cell<i32>> = BackendLocal::new(Cell::new(TOP_NESTING_LEVEL));
 
 pub unsafe fn install_hooks() {
+    bulk::define_settings();
     pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
     pg_sys::RegisterSubXactCallback(Some(handle_subtransaction_event), std::ptr::null_mut());
 }
@@ -136,6 +138,7 @@ impl Session {
                 settings::get_transaction_memory_bytes(),
                 spill::reserve_disk_space,
             );
+            bulk::configure_transaction(&mut self.transaction)?;
         }
         if self.get_savepoint_level() < NESTING_LEVEL.get() {
             let savepoint = self.create_savepoint()?;

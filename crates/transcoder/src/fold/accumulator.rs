@@ -2,6 +2,8 @@
 //!
 //! Invariant (F2): intents are only staged. They join a fold with their commit record, at its LSN, and an abort or a
 //! session fence discards them, so they never reach a column file otherwise.
+//!
+//! A fold ends at a commit that attaches files, so a later write finds the row that it replaces in the manifest.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -14,6 +16,7 @@ use waterline_types::{
     Commit, ControlState, Lsn, Record, Result, SequenceId, TableDescriptor, TableId, WriteBatch, error,
 };
 
+use super::job_files::{FileAssembler, JobFile};
 use super::plan::ENTRY_BYTES;
 use super::staging::StagedIntents;
 
@@ -32,6 +35,9 @@ pub struct FoldInput {
     pub(super) staged_commits: Vec<(Lsn, StagedIntents)>,
     /// The last descriptor of every table that existed at some point of the fold.
     pub(super) descriptors: BTreeMap<TableId, Arc<TableDescriptor>>,
+    /// The files whose last block is in the fold.
+    pub(super) job_files: Vec<JobFile>,
+    has_attachment: bool,
     memory_bytes: usize,
     overlap_bytes: usize,
 }
@@ -54,6 +60,7 @@ pub struct Accumulator {
     control: ControlState,
     input: FoldInput,
     assembler: CommitAssembler<StagedIntents>,
+    file_assembler: FileAssembler,
     staging_directory: PathBuf,
     has_changes: bool,
 }
@@ -65,7 +72,14 @@ impl Accumulator {
         let input =
             FoldInput { edit: FoldEdit { base_watermark: control.lsn, ..Default::default() }, ..Default::default() };
         let assembler = CommitAssembler::from_control(&control);
-        Self { control, input, assembler, staging_directory, has_changes: false }
+        Self {
+            control,
+            input,
+            assembler,
+            file_assembler: FileAssembler::default(),
+            staging_directory,
+            has_changes: false,
+        }
     }
 
     /// Returns the watermark that the next fold would have.
@@ -102,12 +116,30 @@ impl Accumulator {
         !self.input.staged_commits.is_empty()
     }
 
+    pub fn get_job_file_bytes(&self) -> u64 {
+        self.input.job_files.iter().map(JobFile::get_size_bytes).sum()
+    }
+
+    /// Returns whether the fold must be taken before the next record.
+    pub fn has_attachment(&self) -> bool {
+        self.input.has_attachment
+    }
+
     pub fn apply_record(&mut self, lsn: Lsn, record: &Record) -> Result<()> {
+        if self.has_attachment() {
+            return Err(error!(Internal, "LSN {lsn} follows an attachment in the same fold"));
+        }
         if lsn > self.control.lsn.next() {
             return Err(error!(Internal, "the log feed skipped from LSN {} to {lsn}", self.control.lsn));
         }
         let assembled = self.assembler.push_record(lsn, record, || StagedIntents::create(&self.staging_directory))?;
-        // At or below the watermark, only intents are still needed.
+        if let Record::FileBlock(block) = record
+            && let Some(file) = self.file_assembler.push_block(&self.control, lsn, block)?
+        {
+            self.input.memory_bytes += file.get_size_bytes() as usize;
+            self.input.job_files.push(file);
+        }
+        // At or below the watermark, only intents and blocks are still needed.
         if lsn <= self.control.lsn {
             return Ok(());
         }
@@ -121,6 +153,14 @@ impl Accumulator {
         self.control.apply(lsn, record);
         if let Record::Commit(commit) = record {
             self.add_catalog_edits(lsn, commit);
+            self.input
+                .edit
+                .staging
+                .changes
+                .extend(commit.get_job_change().map(|each| (commit.transaction, each.clone())));
+            self.input.has_attachment = commit.attaches_files();
+        } else {
+            self.file_assembler.discard_aborted_files(&self.control.bulk);
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod accumulator;
 mod files;
+mod job_files;
 mod location_hints;
 mod node;
 mod plan;

@@ -13,7 +13,7 @@ use waterline_protocol::singleton::{Assignment, SingletonClient, send_heartbeats
 use waterline_protocol::transport::{Listener, Responder, Transport};
 use waterline_protocol::{LogClient, LogFeed, NodeContext, Role};
 use waterline_types::record::{SingletonRole, Watermark};
-use waterline_types::{Lsn, Result, error};
+use waterline_types::{Lsn, Record, Result, error};
 
 use super::publish::{Publisher, TaskGuard};
 use super::{Accumulator, FoldOptions, LocationHints};
@@ -116,19 +116,24 @@ impl Transcoder {
         let max_staged_bytes = context.config.get_max_staged_bytes();
         // The intents on disk that belong to the fold in progress.
         let mut folding_bytes = 0;
+        let job_file_bytes = context.config.get_job_file_bytes();
+        let mut unapplied_records = Vec::new().into_iter();
         drop(manifest);
         while assignment.borrow().epoch.is_some() {
+            apply_records(&mut accumulator, &mut unapplied_records)?;
             self.answer_requests(published, assignment.borrow().position.watermark_lsn);
             let staged_bytes = accumulator.get_staged_bytes() + folding_bytes;
             // The log leader limits the undecided intents, so only committed ones can take the disk further.
             let is_disk_full =
                 staged_bytes >= max_staged_bytes && (folding_bytes > 0 || accumulator.has_staged_commits());
             let is_full = is_disk_full
+                || accumulator.has_attachment()
                 || accumulator.get_memory_bytes() >= self.max_fold_bytes
                 || accumulator.get_overlap_bytes() >= self.publisher.options.partition_bytes / 2;
             let foldable_range = accumulator.get_base_watermark().next()..=accumulator.get_lsn();
             let is_requested = self.waiting_requests.iter().any(|(lsn, _)| foldable_range.contains(lsn));
-            let is_due = due_time <= Instant::now();
+            // A bulk job waits for the room that a fold frees in the log.
+            let is_due = due_time <= Instant::now() || accumulator.get_job_file_bytes() >= job_file_bytes;
             if self.folds.is_empty() && (is_full || is_requested || is_due && accumulator.has_changes()) {
                 due_time = Instant::now() + interval;
                 let (publisher, input) = (self.publisher.clone(), accumulator.take_fold());
@@ -139,7 +144,8 @@ impl Transcoder {
             tokio::select! {
                 Some(batch) = batches.recv(), if !is_full => {
                     let batch = batch?;
-                    batch.records.iter().try_for_each(|(lsn, record)| accumulator.apply_record(*lsn, record))?;
+                    unapplied_records = batch.records.into_iter();
+                    apply_records(&mut accumulator, &mut unapplied_records)?;
                     if self.folds.is_empty() && !accumulator.has_changes() && batch.through_lsn >= batch.committed_lsn {
                         context.status.lock().problem = None;
                     }
@@ -170,4 +176,14 @@ impl Transcoder {
             |(lsn, responder): &mut FoldRequest| *lsn <= published.lsn.min(logged_lsn) || responder.is_disconnected();
         self.waiting_requests.extract_if(.., is_finished).for_each(|(_, responder)| responder.send(Ok(published)));
     }
+}
+
+/// Stops where the fold must end.
+fn apply_records(accumulator: &mut Accumulator, records: &mut impl Iterator<Item = (Lsn, Record)>) -> Result<()> {
+    while !accumulator.has_attachment()
+        && let Some((lsn, record)) = records.next()
+    {
+        accumulator.apply_record(lsn, &record)?;
+    }
+    Ok(())
 }

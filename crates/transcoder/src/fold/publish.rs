@@ -45,15 +45,17 @@ impl Publisher {
         let plan = FoldPlan::new(input, self.options)?;
         let sort_duration = start_time.elapsed();
         let mut renewal = self.renew_publication_lock(begin);
-        let (row_files, deletes) = std::thread::scope(|scope| {
+        let (job_files, row_files, deletes) = std::thread::scope(|scope| {
+            let uploads = scope.spawn(|| self.runtime.block_on(input.upload_job_files(&self.target)));
             // An outage is reported while the other pass still retries its reads.
             let rows = scope.spawn(|| {
                 plan.write_row_files(&self.target, &self.runtime).inspect_err(|error| self.report_error(error))
             });
             let deletes = self.prepare_deletes(&plan, input, begin);
-            (rows.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), deletes)
+            let job_files = uploads.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            (job_files, rows.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), deletes)
         });
-        let (row_files, mut deletes) = (row_files?, deletes?);
+        let (job_files, row_files, mut deletes) = (job_files?, row_files?, deletes?);
         let write_duration = start_time.elapsed() - sort_duration;
         let watermark = loop {
             let delete_files = match deletes {
@@ -61,7 +63,9 @@ impl Publisher {
                 Deletes::Written(delete_files) => delete_files,
             };
             drop(renewal);
-            let edit = Arc::new(input.to_edit(NewFiles { row_files: row_files.clone(), delete_files }));
+            let mut edit = input.to_edit(NewFiles { row_files: row_files.clone(), delete_files });
+            edit.staging.files.clone_from(&job_files);
+            let edit = Arc::new(edit);
             match self.runtime.block_on(self.metadata.call_active(&PublishFold(edit.clone()))) {
                 Ok(watermark) => {
                     let written_bytes = edit.files.iter_files().map(|file| file.size_bytes).sum();

@@ -97,7 +97,9 @@ impl Fixture {
         let (plan, handle) = (FoldPlan::new(input, self.fold_options).unwrap(), self.runtime.handle());
         let row_files = plan.write_row_files(&self.target, handle).unwrap();
         let delete_files = plan.write_delete_files(&self.target, &self.get_head(), handle).unwrap();
-        Edit::Fold(Arc::new(input.to_edit(NewFiles { row_files, delete_files })))
+        let mut edit = input.to_edit(NewFiles { row_files, delete_files });
+        edit.staging.files = self.runtime.block_on(input.upload_job_files(&self.target)).unwrap();
+        Edit::Fold(Arc::new(edit))
     }
 
     pub fn fold_log(&mut self) {

@@ -69,7 +69,7 @@ impl Model {
         builder.finish()
     }
 
-    fn append_commit(&mut self, commit: Commit, changes: &Changes) -> Lsn {
+    pub fn append_commit(&mut self, commit: Commit, changes: &Changes) -> Lsn {
         self.log.push(Record::Commit(commit));
         let lsn = self.get_lsn();
         changes.iter().for_each(|(&key, &value)| self.versions.entry(key).or_default().push((lsn, value)));

@@ -1,0 +1,255 @@
+//! Bulk jobs: rows that pass through the log as finished column files, and that one commit makes visible.
+//!
+//! A transaction sends its files as [`FileBlock`]s. The fold that follows a file's last block uploads it and *stages* it
+//! in the manifest, after which the log does not need the blocks. The transaction's commit either attaches the files to
+//! their tables, or gives them to a [`Job`], which outlasts its client and is attached by a later commit.
+//!
+//! Invariant: a staged file becomes visible only through [`JobChange::Attach`], together with all others of its owner, and
+//! only if no descriptor has changed since it was encoded. [`ControlState::check_job_changes`] enforces it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::control::ValidationOutcome;
+use crate::record::CatalogChange;
+use crate::{Commit, ControlState, JobId, Lsn, Result, TableId, TransactionId, error};
+
+/// Every manifest delta has a copy of each job's state.
+const MAX_JOB_COUNT: usize = 64;
+
+/// The first block of a file holds its encoded descriptor, and the following ones hold its bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileBlock {
+    pub transaction: TransactionId,
+    /// Consecutive from 0, across the files of the transaction.
+    pub index: u32,
+    /// The bytes of the file in later blocks.
+    pub remaining_bytes: u64,
+    /// A filtered feed omits them.
+    pub bytes: Bytes,
+}
+
+/// A commit has at most one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobChange {
+    /// Opens the job whose id is the commit's LSN.
+    Begin(JobDefinition),
+    /// Gives the transaction's files to `job`. Only the first commit of each `task` is accepted.
+    FinishTask { job: JobId, task: u32, block_count: u32 },
+    /// Makes the files of `source` visible. They hold only inserts, and the transaction's locks must cover their keys.
+    /// `tables` must include the table of each file, and be among those of the commit.
+    Attach { source: FileSource, tables: Vec<TableId> },
+    /// Discards the job, if it is open.
+    Abort(JobId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileSource {
+    /// The committing transaction, which has read the descriptors at `schema_lsn`.
+    Transaction { schema_lsn: Lsn, block_count: u32 },
+    /// Exactly the tasks `0..task_count` must be finished. The commit ends the job.
+    Job { job: JobId, task_count: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobDefinition {
+    /// The tables that the job fills, with all their indexes. No two jobs share one.
+    pub tables: BTreeSet<TableId>,
+    /// The job is aborted if one of `tables` is altered above this position, is dropped, or gets another index.
+    pub schema_lsn: Lsn,
+    /// Identifies the input and its division into tasks, for a client that resumes the job.
+    pub input_digest: u128,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub definition: JobDefinition,
+    first_unfinished_task: u32,
+    later_finished_tasks: BTreeSet<u32>,
+}
+
+impl Job {
+    pub fn is_task_finished(&self, task: u32) -> bool {
+        task < self.first_unfinished_task || self.later_finished_tasks.contains(&task)
+    }
+
+    fn finish_task(&mut self, task: u32) {
+        self.later_finished_tasks.insert(task);
+        while self.later_finished_tasks.remove(&self.first_unfinished_task) {
+            self.first_unfinished_task += 1;
+        }
+    }
+}
+
+/// The blocks of one undecided transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileTransfer {
+    pub block_count: u32,
+    /// These two describe its last file, which is incomplete if any bytes remain.
+    pub first_lsn: Lsn,
+    pub remaining_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BulkState {
+    pub transfers: BTreeMap<TransactionId, FileTransfer>,
+    pub jobs: BTreeMap<JobId, Job>,
+    /// For each table with attached files, from the last attachment to the table's drop. No page server has replayed
+    /// those rows, so the entry of a dropped table stays for as long as it is readable.
+    pub attachments: BTreeMap<TableId, Range<Lsn>>,
+}
+
+impl BulkState {
+    pub fn get_transfer(&self, transaction: TransactionId) -> FileTransfer {
+        self.transfers.get(&transaction).copied().unwrap_or_default()
+    }
+
+    pub fn iter_incomplete_files(&self) -> impl Iterator<Item = &FileTransfer> {
+        self.transfers.values().filter(|transfer| transfer.remaining_bytes > 0)
+    }
+
+    pub(crate) fn apply_block(&mut self, lsn: Lsn, block: &FileBlock) {
+        let transfer = self.transfers.entry(block.transaction).or_default();
+        if transfer.remaining_bytes == 0 {
+            transfer.first_lsn = lsn;
+        }
+        (transfer.block_count, transfer.remaining_bytes) = (block.index + 1, block.remaining_bytes);
+    }
+
+    pub(crate) fn validate_block(&self, block: &FileBlock) -> ValidationOutcome {
+        let FileTransfer { block_count, remaining_bytes, .. } = self.get_transfer(block.transaction);
+        let is_consistent = match remaining_bytes {
+            0 => block.remaining_bytes > 0,
+            _ => remaining_bytes.checked_sub(block.bytes.len() as u64) == Some(block.remaining_bytes),
+        };
+        match block.index {
+            index if index < block_count => ValidationOutcome::Reply(Ok(Lsn::ZERO)),
+            index if index > block_count => {
+                ValidationOutcome::Reply(Err(error!(Unavailable, "block {index} precedes block {block_count}")))
+            }
+            _ if is_consistent => ValidationOutcome::Append,
+            index => ValidationOutcome::Abort(
+                block.transaction,
+                error!(Internal, "block {index} does not continue a file with {remaining_bytes} remaining bytes"),
+            ),
+        }
+    }
+
+    pub fn require_job(&self, id: JobId) -> Result<&Job> {
+        self.jobs.get(&id).ok_or_else(|| {
+            error!(InvalidInput, "job {id} is not open: it has committed or was aborted, or its table was altered")
+        })
+    }
+}
+
+impl Commit {
+    fn iter_job_changes(&self) -> impl Iterator<Item = &JobChange> {
+        self.catalog_changes.iter().filter_map(|change| match change {
+            CatalogChange::Job(change) => Some(change),
+            _ => None,
+        })
+    }
+
+    pub fn get_job_change(&self) -> Option<&JobChange> {
+        self.iter_job_changes().next()
+    }
+
+    pub fn attaches_files(&self) -> bool {
+        matches!(self.get_job_change(), Some(JobChange::Attach { .. }))
+    }
+}
+
+impl ControlState {
+    pub(crate) fn check_job_changes(&self, commit: &Commit) -> Result<()> {
+        if commit.iter_job_changes().count() > 1 {
+            return Err(error!(Internal, "the commit has several job changes"));
+        }
+        let named_count = commit.get_job_change().map_or(Ok(0), |change| self.check_job_change(change))?;
+        match self.bulk.get_transfer(commit.transaction) {
+            FileTransfer { block_count, remaining_bytes: 0, .. } if block_count == named_count => Ok(()),
+            transfer => Err(error!(Internal, "the commit names {named_count} blocks, and the log has {transfer:?}")),
+        }
+    }
+
+    /// Returns the number of the transaction's blocks that `change` names.
+    fn check_job_change(&self, change: &JobChange) -> Result<u32> {
+        let alteration = || error!(SerializationFailure, "a loaded table was altered or dropped concurrently");
+        match *change {
+            JobChange::Begin(ref definition) => {
+                let is_conflicting = |(_, job): &(&JobId, &Job)| !job.definition.tables.is_disjoint(&definition.tables);
+                if let Some((id, _)) = self.bulk.jobs.iter().find(is_conflicting) {
+                    return Err(error!(InvalidInput, "job {id} is already filling one of the tables"));
+                }
+                if self.bulk.jobs.len() >= MAX_JOB_COUNT {
+                    return Err(error!(LimitExceeded, "at most {MAX_JOB_COUNT} jobs can be open"));
+                }
+                self.is_definition_current(definition).then_some(0).ok_or_else(alteration)
+            }
+            JobChange::FinishTask { job, task, block_count } => {
+                match self.bulk.require_job(job)?.is_task_finished(task) {
+                    true => Err(error!(SerializationFailure, "task {task} of job {job} is already finished")),
+                    false => Ok(block_count),
+                }
+            }
+            JobChange::Attach { source: FileSource::Transaction { schema_lsn, block_count }, ref tables } => {
+                let mut descriptors = tables.iter().filter_map(|table| self.tables.get(table));
+                descriptors.all(|table| table.version <= schema_lsn).then_some(block_count).ok_or_else(alteration)
+            }
+            JobChange::Attach { source: FileSource::Job { job: id, task_count }, ref tables } => {
+                let job = self.bulk.require_job(id)?;
+                let is_complete = job.first_unfinished_task == task_count
+                    && job.later_finished_tasks.is_empty()
+                    && job.definition.tables.iter().eq(tables);
+                let mismatch =
+                    || error!(InvalidInput, "job {id} does not have {task_count} finished tasks for {tables:?}");
+                is_complete.then_some(0).ok_or_else(mismatch)
+            }
+            JobChange::Abort(_) => Ok(0),
+        }
+    }
+
+    fn is_definition_current(&self, JobDefinition { tables, schema_lsn, .. }: &JobDefinition) -> bool {
+        let mut indexes =
+            self.tables.values().filter(|each| each.index.is_some_and(|index| tables.contains(&index.table)));
+        tables.iter().all(|id| self.tables.get(id).is_some_and(|table| table.version <= *schema_lsn))
+            && indexes.all(|index| tables.contains(&index.id))
+    }
+
+    /// Follows the other catalog changes of `commit`.
+    pub(crate) fn apply_job_changes(&mut self, commit: &Commit) {
+        let (lsn, bulk) = (self.lsn, &mut self.bulk);
+        match commit.get_job_change() {
+            None => {}
+            Some(JobChange::Begin(definition)) => {
+                let (first_unfinished_task, later_finished_tasks) = Default::default();
+                let job = Job { definition: definition.clone(), first_unfinished_task, later_finished_tasks };
+                bulk.jobs.insert(JobId(lsn.0), job);
+            }
+            Some(JobChange::FinishTask { job, task, .. }) => {
+                bulk.jobs.entry(*job).and_modify(|job| job.finish_task(*task));
+            }
+            Some(JobChange::Attach { source, tables }) => {
+                bulk.attachments.extend(tables.iter().map(|&table| (table, lsn..Lsn::MAX)));
+                if let FileSource::Job { job, .. } = source {
+                    bulk.jobs.remove(job);
+                }
+            }
+            Some(JobChange::Abort(job)) => drop(bulk.jobs.remove(job)),
+        }
+        if self.schema_lsn == lsn {
+            let dropped_tables = bulk.attachments.iter_mut().filter(|(table, _)| !self.tables.contains_key(table));
+            dropped_tables.for_each(|(_, lsns)| lsns.end = lsns.end.min(lsn));
+            let mut jobs = std::mem::take(&mut bulk.jobs);
+            jobs.retain(|_, job| self.is_definition_current(&job.definition));
+            self.bulk.jobs = jobs;
+        }
+    }
+
+    pub(crate) fn remove_unreadable_attachments(&mut self) {
+        let min_readable_lsn = self.leases.values().map(|lease| lease.lsn).fold(self.retention_floor, Lsn::min);
+        self.bulk.attachments.retain(|_, lsns| lsns.end > min_readable_lsn);
+    }
+}
