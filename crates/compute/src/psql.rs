@@ -1,12 +1,14 @@
 //! Runs the queries of the operator's commands on a compute node, as a superuser.
 
+use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
+use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 use waterline_protocol::config::split_address;
-use waterline_protocol::{ClusterConfig, NodeConfig};
+use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 
 use crate::postgres::{Installation, derive_peer_password};
 
@@ -25,24 +27,40 @@ pub struct PsqlClient<'a> {
 }
 
 impl PsqlClient<'_> {
-    /// A query can take any time, so other connections probe whether the node still responds.
+    /// Returns the output of `query`, or the error that the server reported for it, which starts with its SQLSTATE.
     pub async fn run_query(&self, database: &str, query: &str) -> Result<Result<String, String>> {
+        let result = self.run_commands(database, &[query], &[]).await?;
+        Ok(result.map_err(|report| report.lines().next().unwrap_or_default().to_owned()))
+    }
+
+    /// Like `run_query`, for the commands of one session with the standard input `input`. An error has all its lines.
+    /// A command can take any time, so other connections probe whether the node still responds.
+    pub async fn run_commands(
+        &self,
+        database: &str,
+        commands: &[impl AsRef<str>],
+        input: &[u8],
+    ) -> Result<Result<String, String>> {
         let wait_for_response = async || {
             sleep(PROBE_INTERVAL).await;
-            while self.run_psql(database, "SELECT").await.is_err() {
+            while self.run_psql(database, &["SELECT"], &[]).await.is_err() {
                 sleep(PROBE_INTERVAL).await;
             }
         };
         tokio::select! {
-            result = self.run_psql(database, query) => result,
+            result = self.run_psql(database, commands, input) => result,
             () = async { while timeout(PROBE_TIMEOUT, wait_for_response()).await.is_ok() {} } => {
                 bail!("{} has not responded for {PROBE_TIMEOUT:?}", self.node.name)
             }
         }
     }
 
-    /// Returns the output of `query`, or the error that the server reported for it, which starts with its SQLSTATE.
-    async fn run_psql(&self, database: &str, query: &str) -> Result<Result<String, String>> {
+    async fn run_psql(
+        &self,
+        database: &str,
+        commands: &[impl AsRef<str>],
+        input: &[u8],
+    ) -> Result<Result<String, String>> {
         let (host, port) = split_address(&self.node.address).context("a compute node's address is not host:port")?;
         let mut psql = Command::new(Installation::find()?.get_program("psql"));
         psql.args([
@@ -52,8 +70,10 @@ impl PsqlClient<'_> {
             "--tuples-only",
             "--no-align",
             "--set=VERBOSITY=verbose",
+            "--set=ON_ERROR_STOP=on",
         ]);
-        psql.args(["--command", query]).kill_on_drop(true).env_clear().envs([
+        psql.args(commands.iter().flat_map(|command| ["--command", command.as_ref()]));
+        psql.kill_on_drop(true).env_clear().envs([
             ("PGHOST", host),
             ("PGPORT", &port.to_string()),
             ("PGDATABASE", database),
@@ -69,10 +89,15 @@ impl PsqlClient<'_> {
             std::fs::write(path, crate::trusted_certificates::read_trusted_certificates(&tls.ca_certificate)?)?;
             psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", path);
         }
-        let output = psql.output().await.context("cannot run psql")?;
+        psql.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = psql.spawn().context("cannot run psql")?;
+        let mut stdin = child.stdin.take().expect("standard input is a pipe");
+        // A write fails only if psql has exited, and then its own error has the cause.
+        let (_, output) = tokio::join!(async move { stdin.write_all(input).await }, child.wait_with_output());
+        let output = output.context("cannot read the output of psql")?;
         let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         let error = stderr.lines().next().unwrap_or_default();
-        match error.strip_prefix("ERROR:  ") {
+        match stderr.strip_prefix("ERROR:  ") {
             _ if output.status.success() => Ok(Ok(stdout.trim_end().to_owned())),
             Some(error) if !TRANSIENT_ERROR_CLASSES.iter().any(|class| error.starts_with(class)) => {
                 Ok(Err(error.to_owned()))
@@ -96,4 +121,16 @@ impl PsqlClient<'_> {
             result => result,
         }
     }
+}
+
+/// Returns a client of the first node that responds, and its databases.
+pub async fn find_running_node(config: &ClusterConfig) -> Result<(PsqlClient<'_>, Vec<(u32, String)>)> {
+    let mut last_error = anyhow!("the cluster has no compute node");
+    for client in config.iter_nodes(Role::Compute).map(|node| PsqlClient { config, node }) {
+        match client.list_databases().await {
+            Ok(databases) => return Ok((client, databases)),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
 }

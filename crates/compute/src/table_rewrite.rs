@@ -1,10 +1,10 @@
 //! Has a running compute node give a table's rows new keys, since only PostgreSQL can rebuild the indexes that refer to them.
 
-use anyhow::{Result, anyhow, ensure};
-use waterline_protocol::{ClusterConfig, Role};
+use anyhow::{Result, ensure};
+use waterline_protocol::ClusterConfig;
 use waterline_types::TableDescriptor;
 
-use crate::psql::PsqlClient;
+use crate::psql::find_running_node;
 
 /// Runs VACUUM FULL. Does nothing if no relation of PostgreSQL has the storage `table`.
 pub async fn rewrite_table(config: &ClusterConfig, table: &TableDescriptor) -> Result<()> {
@@ -21,16 +21,4 @@ pub async fn rewrite_table(config: &ClusterConfig, table: &TableDescriptor) -> R
         );
     }
     Ok(())
-}
-
-/// Returns a client of the first node that responds, and its databases.
-async fn find_running_node(config: &ClusterConfig) -> Result<(PsqlClient<'_>, Vec<(u32, String)>)> {
-    let mut last_error = anyhow!("the cluster has no compute node");
-    for client in config.iter_nodes(Role::Compute).map(|node| PsqlClient { config, node }) {
-        match client.list_databases().await {
-            Ok(databases) => return Ok((client, databases)),
-            Err(error) => last_error = error,
-        }
-    }
-    Err(last_error)
 }

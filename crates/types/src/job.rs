@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::ValidationOutcome;
 use crate::record::CatalogChange;
+use crate::validation_set::REVOKED_RESERVATION_MESSAGE;
 use crate::{Commit, ControlState, JobId, Lsn, Result, TableId, TransactionId, error};
 
 /// Every manifest delta has a copy of each job's state.
@@ -166,6 +167,11 @@ impl ControlState {
     pub(crate) fn check_job_changes(&self, commit: &Commit) -> Result<()> {
         if commit.iter_job_changes().count() > 1 {
             return Err(error!(Internal, "the commit has several job changes"));
+        }
+        let reservation_lsn = commit.validation_set.as_ref().and_then(|validation_set| validation_set.reservation_lsn);
+        let mut attachments = commit.tables.iter().filter_map(|table| self.bulk.attachments.get(table));
+        if reservation_lsn.is_some_and(|lsn| attachments.any(|lsns| lsns.start > lsn)) {
+            return Err(error!(SerializationFailure, "{REVOKED_RESERVATION_MESSAGE}"));
         }
         let named_count = commit.get_job_change().map_or(Ok(0), |change| self.check_job_change(change))?;
         match self.bulk.get_transfer(commit.transaction) {

@@ -18,7 +18,7 @@ use waterline_protocol::page::{ReserveKeys, ReservedKeys};
 use waterline_types::key::decode_first_int;
 use waterline_types::record::SequenceRange;
 use waterline_types::{
-    Epoch, ErrorKind, KeyBuilder, KeyRange, Record, Result, SHARD_COUNT, ShardId, ShardSet, SortOrder, TableId,
+    Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, Record, Result, SHARD_COUNT, ShardId, ShardSet, SortOrder, TableId,
     TransactionId, error,
 };
 
@@ -53,6 +53,8 @@ struct TableReservation {
     /// By shard. Empty unless values may be claimed.
     epochs: Vec<Epoch>,
     states: Vec<ValueState>,
+    /// The position at which the existing keys were excluded.
+    lsn: Lsn,
 }
 
 struct AllocatedRange {
@@ -64,6 +66,7 @@ struct AllocatedRange {
 pub(crate) struct Claim {
     pub holder: TransactionId,
     pub shard_epoch: (ShardId, Epoch),
+    pub reservation_lsn: Lsn,
     table: TableId,
     value: i64,
 }
@@ -164,7 +167,13 @@ impl Client {
             *reservation.epochs.get(shard.to_index()).filter(|&&epoch| epoch == self.0.router.get_epoch(shard))?;
         let state = &mut reservation.states[(value - values.start) as usize];
         (*state == ValueState::Free).then(|| *state = ValueState::Claimed)?;
-        Some(Claim { holder: reservation.holder?, shard_epoch: (shard, epoch), table, value })
+        Some(Claim {
+            holder: reservation.holder?,
+            shard_epoch: (shard, epoch),
+            reservation_lsn: reservation.lsn,
+            table,
+            value,
+        })
     }
 
     async fn hold_reservation(self, slot: Slot, holder: TransactionId, table: TableId, values: Range<i64>) {
@@ -206,7 +215,9 @@ impl Client {
             used_keys.extend(std::iter::from_fn(|| rows.next_row().map(|row| Bytes::copy_from_slice(row.key))));
         }
         if used_keys.iter().all(|key| self.0.reservations.try_exclude_key(holder, key)) {
-            self.0.reservations.update_reservation(holder, |reservation, _| reservation.epochs = epochs);
+            self.0
+                .reservations
+                .update_reservation(holder, |reservation, _| (reservation.epochs, reservation.lsn) = (epochs, lsn));
         }
         Ok(())
     }

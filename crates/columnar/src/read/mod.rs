@@ -14,6 +14,7 @@ mod packed_rows;
 mod partition_prefetch;
 mod row_group;
 mod scan;
+mod staged_keys;
 mod verification;
 mod view;
 

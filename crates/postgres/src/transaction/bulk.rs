@@ -7,6 +7,7 @@ use waterline_ipc::block_on;
 use waterline_types::{JobId, Result, error};
 
 use super::StorageTransaction;
+use crate::pg::error::raise_error;
 
 static THRESHOLD_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
 static LOAD_JOB: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
@@ -58,4 +59,14 @@ fn begin_task(transaction: &mut StorageTransaction, task: u32) -> Result<()> {
     let control = block_on(transaction.fetch_control_state())?;
     transaction.begin_task(job, task, control.bulk.require_job(job)?.definition.tables.iter().copied());
     Ok(())
+}
+
+/// Must precede the commit. It would otherwise publish a part of a load whose task was set too late.
+#[inline]
+pub(super) fn check_task_began() {
+    if LOAD_TASK.get() >= 0
+        && super::with_active(|transaction| transaction.has_writes() && !transaction.is_task()) == Some(true)
+    {
+        raise_error(error!(InvalidInput, "waterline.load_task must be set before the transaction begins"));
+    }
 }

@@ -279,6 +279,7 @@ unsafe fn commit() {
     if with_active(|_| ()).is_none() {
         return speculation::validate();
     }
+    bulk::check_task_began();
     let schema_lsn = ddl::get_schema_lsn();
     if pg_sys::XactIsoLevel == pg_sys::XACT_SERIALIZABLE as i32 {
         // COPY can write without a snapshot, and must still be ordered against other commits' reads.

@@ -37,6 +37,10 @@ impl<S: Storage> Transaction<S> {
         self.new_tables.extend(tables);
     }
 
+    pub fn is_task(&self) -> bool {
+        self.bulk_options.task.is_some()
+    }
+
     #[inline]
     pub(super) fn may_send_files(&self) -> bool {
         self.bulk_options.task.is_some()
