@@ -18,8 +18,8 @@ ORDERS_QUERY = """
 SELECT id AS order_id, hash(id) % 10000000 AS customer_id, make_timestamp(1640995200000000 + id * 1000003) AS placed_at,
     placed_at + to_microseconds((hash(id, 1) % 864000000000)::bigint) AS updated_at, 1 + hash(id, 2) % 5 AS line_count,
     'delivered' AS status, (hash(id, 3) % 90000 / 100)::decimal(12, 2) AS subtotal_amount,
-    round(subtotal_amount * 0.08, 2) AS tax_amount, subtotal_amount + tax_amount AS total_amount, 0.00 AS refunded_amount,
-    'USD' AS currency, 'us-east' AS region,
+    round(subtotal_amount * 0.08, 2) AS tax_amount, subtotal_amount + tax_amount AS total_amount,
+    0.00 AS refunded_amount, 'USD' AS currency, 'us-east' AS region,
     concat(customer_id % 2000, ' ', md5(customer_id::text)[:6], 'ford Avenue, Ashburton ', customer_id % 90000)
         AS shipping_address,
     'pay_' || hex(hash(id, 4)) AS payment_reference

@@ -13,6 +13,11 @@ LOG_BUDGET_BYTES = 16 << 20
 SMALL_LOG = {"log.disk_budget": LOG_BUDGET_BYTES, "settings.fold_interval_ms": 200}
 
 
+def disable_bulk_loads(cluster: Cluster) -> None:
+    """Makes later sessions send large loads as intents, which keeps their rows on the page servers."""
+    cluster.query("ALTER DATABASE postgres SET waterline.bulk_load_threshold = -1")
+
+
 def sum_metric(cluster: Cluster, role: str, name: str) -> float:
     return sum(cluster.get_metrics(node_name).get(name, 0) for node_name in cluster.get_node_names(role))
 

@@ -14,6 +14,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, CommandError, reserve_ports, wait_until
+from harness.bulk import disable_bulk_loads
 from harness.live_files import get_directory_size
 
 SMALL_CLUSTER = {"computes": 1, "page_servers": 2, "compactors": 0}
@@ -280,6 +281,7 @@ def test_refused_commits_take_no_space_in_the_log(start_cluster):
 
 def test_a_very_large_record_commits_unless_it_exceeds_the_budget(start_cluster):
     cluster = start_cluster({"log.disk_budget": "256MiB"}, **SMALL_CLUSTER)
+    disable_bulk_loads(cluster)
     writer = Writer(cluster, body_size=200 << 20)
     with pytest.raises(psycopg.errors.DiskFull, match="too small for the writes"):
         writer.insert_items(1)

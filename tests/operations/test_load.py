@@ -160,14 +160,14 @@ def test_table_with_a_foreign_key_is_refused(load_cluster, tmp_path):
         load_cluster.run_command("load", "children", tmp_path / "rows.csv")
 
 
-def kill_load_before_commit(cluster: Cluster, table: str, *arguments: object) -> None:
-    """Kills a sequential load after its third file, so that a task is finished. An open insert blocks its commit."""
+def kill_load_before_commit(cluster: Cluster, table: str, file_count: int, *arguments: object) -> None:
+    """Kills a sequential load once it has staged `file_count` files. An open insert blocks its commit."""
     command = [str(each) for each in (cluster.binary, "load", "--dir", cluster.directory, "-j1", table, *arguments)]
     with cluster.connect_postgres() as connection:
         connection.execute(f"BEGIN; INSERT INTO {table} VALUES (-1)")
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
             try:
-                wait_until(lambda: count_table_objects(cluster, table) >= 3, "staged files")
+                wait_until(lambda: count_table_objects(cluster, table) >= file_count, "staged files")
             finally:
                 process.kill()
         connection.execute("ROLLBACK")
@@ -179,7 +179,7 @@ def test_interrupted_load_is_discarded_by_abort_and_by_ddl(load_cluster, tmp_pat
     path.write_text("".join(f"{key}\n" for key in range(1000)))
     for table in ("abandoned", "altered"):
         load_cluster.query(f"CREATE TABLE {table} (id int PRIMARY KEY)")
-        kill_load_before_commit(load_cluster, table, path, SMALL_TASKS)
+        kill_load_before_commit(load_cluster, table, 2, path, SMALL_TASKS)
     with pytest.raises(CommandError, match="unfinished load of other files or options"):
         load_cluster.run_command("load", "abandoned", path)
     load_cluster.run_command("load", "abandoned", "--abort")
@@ -193,7 +193,7 @@ def test_interrupted_load_is_discarded_by_abort_and_by_ddl(load_cluster, tmp_pat
 def test_load_resumes_after_a_kill_of_the_command_and_every_node(load_cluster, large_csv):
     load_cluster.query(f"CREATE TABLE resumed {LARGE_COLUMNS}")
     task_bytes = 500_000
-    kill_load_before_commit(load_cluster, "resumed", large_csv, f"--task-size={task_bytes}")
+    kill_load_before_commit(load_cluster, "resumed", 40, large_csv, f"--task-size={task_bytes}")
     load_cluster.kill_node(*load_cluster.get_node_names())
     load_cluster.start()
     load_cluster.run_command("load", "resumed", large_csv, f"--task-size={task_bytes}", "--jobs=4")

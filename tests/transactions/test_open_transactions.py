@@ -12,6 +12,7 @@ import pyarrow.parquet
 import pytest
 
 from harness import ENGINES
+from harness.bulk import disable_bulk_loads
 from harness.sessions import get_process_id
 
 SCHEMA = """
@@ -160,12 +161,15 @@ def test_versions_of_one_row_are_not_all_in_memory_at_the_commit(cluster):
     assert cluster.query("SELECT total FROM counter") == [(20000,)]
 
 
-def test_large_transaction_commits_in_bounded_memory(start_cluster, is_full_size):
+@pytest.mark.parametrize("path", ["intents", "files"])
+def test_large_transaction_commits_in_bounded_memory(start_cluster, is_full_size, path):
     budget_bytes = 512 * MIB
     row_count, repeat_count = (10_000_000, 6) if is_full_size else (1_000_000, 20)
     assert row_count * repeat_count * 32 > budget_bytes
     roles = ("compute", "log", "pageserver", "transcoder", "compactor", "metadata", "object-store")
     cluster = start_cluster({f"{role}.memory_budget": budget_bytes for role in roles})
+    if path == "intents":
+        disable_bulk_loads(cluster)
     cluster.query("CREATE TABLE items (id bigint PRIMARY KEY, padding text NOT NULL)")
 
     stop_event = threading.Event()
