@@ -2,7 +2,12 @@
 
 use std::process::Command;
 
-const SOURCE_FILES: &[&str] = &["src/session/pool/port.c", "src/access/sequence/copy_state.c", "src/session/port.c"];
+const SOURCE_FILES: &[&str] = &[
+    "src/session/pool/port.c",
+    "src/access/sequence/copy_state.c",
+    "src/session/port.c",
+    "src/transaction/block_locks/proxy.c",
+];
 
 fn main() {
     let pg_config = std::env::var("PGRX_PG_CONFIG_PATH").expect("PGRX_PG_CONFIG_PATH is set");

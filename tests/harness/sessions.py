@@ -13,6 +13,8 @@ from harness.oracle import Outcome, run_statement
 from harness.polling import wait_until
 
 STATEMENT_TIMEOUT_SECONDS = 60
+# Makes the current transaction block hold its backend until it ends.
+KEEP_BACKEND = "SET LOCAL waterline.enable_detached_blocks = off"
 
 
 class Session:

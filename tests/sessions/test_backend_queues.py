@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until, wire
+from harness.sessions import KEEP_BACKEND
 from harness.stock_postgres import run_stock_postgres
 from harness.wire import WireClient, build_bind, build_execute, build_message, build_parse, build_query
 
@@ -129,7 +130,7 @@ def test_sessions_with_different_names_for_a_statement_share_its_plan(shared_clu
         for index, client in enumerate(clients):
             client.exchange_messages(build_parse(f"name{index}", "SELECT NULL::timestamp(7)") + SYNC)
         # The backend that has parsed the statements is no longer available.
-        holder.exchange_messages(build_query("BEGIN; SELECT"))
+        holder.exchange_messages(build_query(f"BEGIN; {KEEP_BACKEND}; SELECT"))
 
         def call_statement(client_index: int, name_index: int):
             return dict(

@@ -9,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.pending_queries import receive_outcome, send_queries
+from harness.sessions import KEEP_BACKEND
 
 SCHEMA = """
     CREATE TABLE counters (id int PRIMARY KEY, value int NOT NULL);
@@ -90,7 +91,7 @@ def test_statement_that_waits_too_long_for_a_backend_can_be_retried(start_cluste
     with ExitStack() as stack:
         connections = [stack.enter_context(cluster.connect_postgres()) for _ in range(20)]
         for connection in connections[:10]:
-            connection.execute("BEGIN")
+            connection.execute(f"BEGIN; {KEEP_BACKEND}")
         with pytest.raises(psycopg.errors.SerializationFailure, match="overloaded"):
             connections[-1].execute("SELECT 1")
         connections[0].execute("COMMIT")

@@ -8,6 +8,7 @@ from contextlib import ExitStack, contextmanager, suppress
 import pytest
 
 from harness import Cluster, wire
+from harness.sessions import KEEP_BACKEND
 from harness.wire import FLUSH, SYNC, WireClient, build_bind, build_execute, build_parse, build_query
 
 MAX_BACKENDS = 10
@@ -39,7 +40,7 @@ def hold_all_backends(cluster: Cluster) -> Iterator[None]:
         for holder in holders:
             holder.log_in()
             # A busy machine can take longer than the queue's timeout to start a backend.
-            while "40001" in summarize_reply(holder.exchange_messages(build_query("BEGIN; SELECT"))):
+            while "40001" in summarize_reply(holder.exchange_messages(build_query(f"BEGIN; {KEEP_BACKEND}; SELECT"))):
                 holder.exchange_messages(build_query("ROLLBACK"))
         yield
         for holder in holders:

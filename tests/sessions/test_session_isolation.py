@@ -14,6 +14,7 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from harness import Cluster, wire
+from harness.sessions import KEEP_BACKEND
 from harness.stock_postgres import run_stock_postgres
 from harness.wire import WireClient, build_bind, build_execute, build_message, build_parse, build_query
 
@@ -179,9 +180,9 @@ NOWAIT_PIPELINE = (
     )
     + SYNC
 )
-# Each script alternates clients' numbers and their batches. `None` disconnects. After "BEGIN; SELECT 1" a client holds
+# Each script alternates clients' numbers and their batches. `None` disconnects. After `HOLD` a client holds
 # its backend, so the next one gets another.
-HOLD = "BEGIN; SELECT 1"
+HOLD = f"BEGIN; {KEEP_BACKEND}; SELECT 1"
 SCRIPTS = {
     **{sql: [0, sql, 1, SEEDED_VALUE_SQL, 0, "SELECT random()", 0, sql, 0, None, 1, SEEDED_VALUE_SQL]
        for sql in SEEDING_STATEMENTS},

@@ -8,12 +8,14 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until, wire
+from harness.sessions import KEEP_BACKEND
 from harness.stock_postgres import run_stock_postgres
 from harness.wire import WireClient, build_bind, build_execute, build_message, build_parse, build_query
 
 SYNC = build_message(b"S")
 DEFERRED_BEGINS = "waterline_compute_deferred_begins_total"
 DEFERRED_CHECKS = 'waterline_client_fast_paths_total{path="deferred_checks"}'
+DETACHED_BATCHES = "waterline_compute_detached_batches_total"
 SCHEMA = """
     DROP TABLE IF EXISTS items, copies, redirected;
     CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE);
@@ -109,16 +111,20 @@ def generate_batches(generator: random.Random):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_interleaved_blocks_give_the_same_messages(shared_cluster: Cluster, server_urls, seed):
+@pytest.mark.parametrize("can_detach", [False, True])
+def test_interleaved_blocks_give_the_same_messages(shared_cluster: Cluster, server_urls, seed, can_detach: bool):
     with ExitStack() as stack:
         pairs = [[stack.enter_context(WireClient(url)) for url in server_urls] for _ in range(4)]
         assert all(client.log_in() for pair in pairs for client in pair)
+        for _, client in pairs:
+            run_query(client, f"SET waterline.enable_detached_blocks = {can_detach}")
         old_metrics = shared_cluster.get_metrics("compute-0")
         for index, batch in generate_batches(random.Random(seed)):
             expected, actual = (summarize_messages(client.exchange_messages(batch)) for client in pairs[index])
             assert actual == expected, batch
     metrics = shared_cluster.get_metrics("compute-0")
-    assert all(metrics[name] - old_metrics.get(name, 0) > 10 for name in (DEFERRED_BEGINS, DEFERRED_CHECKS))
+    names = DEFERRED_BEGINS, DETACHED_BATCHES if can_detach else DEFERRED_CHECKS
+    assert all(metrics[name] - old_metrics.get(name, 0) > 10 for name in names)
 
 
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK", "cancel", "timeout"])
@@ -165,7 +171,7 @@ def test_failure_in_a_queue_aborts_the_block(start_cluster, has_active_backend: 
     with ExitStack() as stack:
         clients = [open_block(stack, cluster.get_postgres_url()) for _ in range(21)]
         for client in clients[:-1]:
-            run_query(client, "SELECT")
+            run_query(client, KEEP_BACKEND)
         if has_active_backend:
             run_query(clients[0], "SELECT pg_advisory_xact_lock(1)")
             clients[1].socket.sendall(build_query("SELECT pg_advisory_xact_lock(1)"))

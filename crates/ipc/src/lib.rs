@@ -3,6 +3,7 @@
 //! Each backend has a blocking [`Connection`]. A Unix socket controls access by its permissions, carries the descriptors
 //! of the shared memory, and shows each side when the other has ended.
 
+pub mod block_table;
 mod clock;
 mod connection;
 pub mod dispatch;

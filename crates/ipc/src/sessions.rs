@@ -180,9 +180,12 @@ pub enum SessionCounter {
     AbandonedSessions,
     FatalSessions,
     KilledSessions,
+    /// These two count the blocks that the gateway has ended, and add to PostgreSQL's counts.
+    Commits,
+    Rollbacks,
 }
 
-pub type SessionCounters = [i64; SessionCounter::KilledSessions as usize + 1];
+pub type SessionCounters = [i64; SessionCounter::Rollbacks as usize + 1];
 /// By the OID of the database.
 pub type DatabaseCounters = std::collections::BTreeMap<u32, SessionCounters>;
 

@@ -8,7 +8,7 @@ use waterline_types::{Lsn, RowVersion, varint};
 pub type CommandId = u32;
 
 /// Who wrote a row version. With its table and its key, this identifies the version. Later versions are greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Origin {
     Committed(Lsn),
     /// One command can write a key several times. `number` counts the transaction's writes, including undone ones.

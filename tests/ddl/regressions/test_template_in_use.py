@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from harness import Cluster
+from harness.sessions import KEEP_BACKEND
 
 
 def check_other_node(cluster: Cluster, template_index: int) -> None:
@@ -31,7 +32,7 @@ def test_template_session_on_another_node_control(cluster: Cluster):
 
 def test_skipped_node_ends_its_sessions_in_the_template(cluster: Cluster):
     with cluster.connect_postgres(1, "template1") as template_session, cluster.connect_postgres(1) as application:
-        template_session.execute("BEGIN; SELECT 1")
+        template_session.execute(f"BEGIN; {KEEP_BACKEND}")
         with pytest.raises(psycopg.errors.ObjectInUse, match='source database "template1"'):
             cluster.query("CREATE DATABASE reports")
         cluster.pause_node("compute-1")

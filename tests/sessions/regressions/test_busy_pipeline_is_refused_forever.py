@@ -10,6 +10,7 @@ from threading import Event
 import pytest
 
 from harness import Cluster, wire
+from harness.sessions import KEEP_BACKEND
 from harness.wire import WireClient, build_query
 
 MAX_BACKENDS = 10
@@ -37,7 +38,7 @@ def run_pipeline(
         client, *holders = clients
         client.exchange_messages(build_query("SET statement_timeout = 500"))
         for holder in holders:
-            assert b"E" not in dict(holder.exchange_messages(build_query("BEGIN; SELECT")))
+            assert b"E" not in dict(holder.exchange_messages(build_query(f"BEGIN; {KEEP_BACKEND}; SELECT")))
         should_stop = Event()
 
         def send_statements() -> None:

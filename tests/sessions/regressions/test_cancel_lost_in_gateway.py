@@ -69,13 +69,18 @@ def test_cancel_during_prefetch_control(cluster: Cluster):
     assert cancel_queries(cluster, stall_seconds=0) == ["57014"] * 3
 
 
-def cancel_insert_in_block(cluster: Cluster, deferred_checks: str) -> str | None:
+def cancel_insert_in_block(cluster: Cluster, deferred_checks: str, detached_blocks: str = "off") -> str | None:
     cluster.query(SCHEMA)
     with cluster.connect_postgres() as connection:
         connection.execute(f"SET waterline.enable_deferred_checks = {deferred_checks}")
+        connection.execute(f"SET waterline.enable_detached_blocks = {detached_blocks}")
         connection.execute("BEGIN")
         connection.execute(INSERT, (101,), prepare=True)
         return run_with_cancel(cluster, 0.4, connection, INSERT, (102,))
+
+
+def test_cancel_during_validation(cluster: Cluster):
+    assert cancel_insert_in_block(cluster, deferred_checks="off", detached_blocks="on") == "57014"
 
 
 def test_cancel_during_deferred_checks(cluster: Cluster):

@@ -7,6 +7,7 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from harness.oracle import run_statement
+from harness.sessions import KEEP_BACKEND
 from harness.stock_postgres import run_stock_postgres
 
 SESSION_COUNT = 4
@@ -101,7 +102,7 @@ def test_permanent_start_error_reaches_the_client(start_cluster) -> None:
         administrator.execute(SCHEMA)
         login_url = make_conninfo(cluster.get_postgres_url(), user="shop_v1", password="secret")
         holder, client = [stack.enter_context(psycopg.connect(login_url, autocommit=True)) for _ in range(2)]
-        holder.execute("BEGIN; SELECT")
+        holder.execute(f"BEGIN; {KEEP_BACKEND}; SELECT")
         administrator.execute("ALTER ROLE shop_v1 SET session_preload_libraries = absent_library")
         with pytest.raises(psycopg.errors.UndefinedFile, match=r"could not start a backend.*absent_library"):
             client.execute("SELECT 1")

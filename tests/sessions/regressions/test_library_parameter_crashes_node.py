@@ -6,6 +6,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from harness.sessions import KEEP_BACKEND
 from harness.stock_postgres import run_stock_postgres
 
 
@@ -16,7 +17,7 @@ def run_sessions(url: str, role_options: str, grant_sql: str = "") -> None:
         shop_url = make_conninfo(url, user="shop", password="secret")
         with psycopg.connect(shop_url) as first, psycopg.connect(shop_url, autocommit=True) as second:
             # The open block keeps the backend that has loaded PL/pgSQL, so `second` gets a new one.
-            first.execute("SELECT get_one()")
+            first.execute(f"{KEEP_BACKEND}; SELECT get_one()")
             second.execute("SET plpgsql.variable_conflict = use_column")
             # The gateway ends a backend that got a cancel request.
             threading.Timer(0.5, second.cancel_safe).start()

@@ -9,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.pending_queries import count_finished, receive_outcome, send_queries
+from harness.sessions import KEEP_BACKEND
 from harness.wire import SYNC, WireClient, build_bind, build_execute, build_parse, build_query
 from sessions.test_refused_batches import hold_all_backends, run_batch
 
@@ -21,6 +22,7 @@ def open_blocks(start_cluster, block_count: int) -> None:
     with ExitStack() as stack:
         connections = [stack.enter_context(cluster.connect_postgres(autocommit=False)) for _ in range(block_count)]
         for connection in connections:
+            connection.execute(KEEP_BACKEND)
             assert connection.execute("SELECT 1").fetchall() == [(1,)]
 
 
@@ -47,7 +49,7 @@ def test_statement_waits_while_one_block_is_active(start_cluster, statement: str
     with ExitStack() as stack:
         holders = [stack.enter_context(cluster.connect_postgres(autocommit=False)) for _ in range(MAX_BACKENDS)]
         for holder in holders:
-            holder.execute("SELECT")
+            holder.execute(KEEP_BACKEND)
         [waiter] = send_queries(stack, cluster, b"SELECT 1", 1)
         end_time = time.monotonic() + 2 * EXHAUSTION_SECONDS
         wait_until(lambda: holders[0].execute(statement) and time.monotonic() > end_time, "the end of the block's work")
@@ -61,7 +63,7 @@ def test_interactive_blocks_outnumber_backends(start_cluster, tmp_path: Path):
     cluster = start_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
     cluster.query("CREATE TABLE orders (client_id int)")
     script_path = tmp_path / "block.sql"
-    script_path.write_text("BEGIN;\nINSERT INTO orders VALUES (:client_id);\n\\sleep 2 s\nEND;")
+    script_path.write_text(f"BEGIN;\n{KEEP_BACKEND};\nINSERT INTO orders VALUES (:client_id);\n\\sleep 2 s\nEND;")
     cluster.run_postgres_client("pgbench", "-n", "-c50", "-t1", "-f", script_path)
     assert cluster.query("SELECT count(*) FROM orders") == [(50,)]
 
@@ -74,7 +76,7 @@ def test_pgbench_prepares_statements_with_more_clients_than_backends(start_clust
     cluster = start_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
     cluster.query("CREATE TABLE orders (client_id int)")
     script_path = tmp_path / "block.sql"
-    script_path.write_text("BEGIN;\nINSERT INTO orders VALUES (:client_id);\nSELECT 1;\nEND;")
+    script_path.write_text(f"BEGIN;\n{KEEP_BACKEND};\nINSERT INTO orders VALUES (:client_id);\nSELECT 1;\nEND;")
     cluster.run_postgres_client("pgbench", "-n", "-c100", "-t5", "-Mprepared", "-f", script_path, "-f", script_path)
     assert cluster.query("SELECT count(*) FROM orders") == [(500,)]
 

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness import Cluster, wire
+from harness.sessions import KEEP_BACKEND
 
 MAX_BACKENDS = 10
 SETTINGS = {"settings.max_backends": MAX_BACKENDS, "settings.max_queue_wait_ms": 2000}
@@ -29,7 +30,7 @@ def read_after_switch(cluster: Cluster, switch_statement: str, overload_seconds:
             connection.log_in()
         client.exchange_messages(wire.build_query(switch_statement.format("a")))
         for holder in holders:
-            holder.exchange_messages(wire.build_query("BEGIN; SELECT 1"))
+            holder.exchange_messages(wire.build_query(f"BEGIN; {KEEP_BACKEND}; SELECT 1"))
         client.socket.sendall(
             wire.build_query(switch_statement.format("b")) + wire.build_query("SELECT body FROM notes")
         )

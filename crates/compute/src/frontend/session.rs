@@ -124,6 +124,14 @@ impl Session {
         self.activity.lock().1
     }
 
+    pub fn increment_counter(&self, counter: SessionCounter) {
+        self.activity.lock().1[counter as usize] += 1;
+    }
+
+    pub fn set_transaction_start_time(&self, time: i64) {
+        self.activity.lock().0.transaction_start_time = Some(time);
+    }
+
     /// Only the first cause counts.
     pub fn record_end_cause(&self, cause: EndCause) {
         let _ = self.end_cause.set(cause);

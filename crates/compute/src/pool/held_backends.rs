@@ -30,6 +30,10 @@ impl HeldBackends {
         IdleGuard(self)
     }
 
+    pub fn are_most_held(&self) -> bool {
+        2 * (self.state.load(Ordering::Relaxed) % GENERATION_STEP) > self.max_backend_count as u64
+    }
+
     /// Returns once idle sessions have held every backend for `EXHAUSTION_SECONDS`, counted from this call at the earliest.
     pub async fn wait_for_exhaustion(&self) {
         let (mut previous_state, mut exhausted_seconds) = (self.state.load(Ordering::Relaxed), 0);

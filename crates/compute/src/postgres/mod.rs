@@ -126,7 +126,8 @@ impl Instance {
         let mut command = self.build_command("postgres");
         // The catalog is complete, and COPY needs `PATH` to find a program.
         command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
-        let postmaster = command.env("GLIBC_TUNABLES", MALLOC_TUNABLES).stdin(Stdio::null()).spawn()?;
+        command.stdin(crate::block_slots::open_table_file()?);
+        let postmaster = command.env("GLIBC_TUNABLES", MALLOC_TUNABLES).spawn()?;
         Ok(Server { instance: self, postmaster })
     }
 

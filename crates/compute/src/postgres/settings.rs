@@ -15,8 +15,8 @@ const PRELOADED_LIBRARIES: &str = "libpqwalreceiver,libwaterline";
 /// For other compute nodes, for reading the roles, and for backends that are exiting.
 const INTERNAL_BACKEND_COUNT: usize = 50;
 const DEFAULT_WORKER_COUNT: u32 = 24;
-/// The extension's four permanent workers, and the two that they start.
-const INTERNAL_WORKER_COUNT: u32 = 6;
+/// The extension's five permanent workers, and the two that they start.
+const INTERNAL_WORKER_COUNT: u32 = 7;
 /// PostgreSQL's default.
 const DEFAULT_PARALLEL_WORKER_COUNT: u32 = 8;
 

@@ -30,7 +30,7 @@ impl PooledSession {
         self.has_short_batches
             && self.pool.queue_depth > 0
             && batch.kind != BatchKind::Streamed
-            && !(self.state.is_in_transaction || self.state.is_pinned || batch.needs_unnamed || keeps_unnamed)
+            && !(self.state.has_backend_transaction() || self.state.is_pinned || batch.needs_unnamed || keeps_unnamed)
     }
 
     /// Gives the session the queue's backend, which is running its batch, unless the queue is closed before that.

@@ -49,7 +49,9 @@ impl Exchange<'_> {
         let (Request::LockInSpeculation(_, locks) | Request::Lock(locks)) = &request else {
             return self.backend.link.execute_request(self.channel, request).await;
         };
-        let is_repeatable = locks.is_speculative || matches!(request, Request::LockInSpeculation(..));
+        // A block may hold locks, so deadlock detection must see its wait.
+        let is_repeatable = !self.state.is_in_transaction
+            && (locks.is_speculative || matches!(request, Request::LockInSpeculation(..)));
         match (hash_awaited_row(locks), get_single_lock(locks)) {
             (None, _) => self.backend.link.execute_request(self.channel, request).await,
             (Some(row_hash), lock) if is_repeatable => self.wait_in_speculation(request, row_hash, lock).await,

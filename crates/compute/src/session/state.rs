@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use waterline_ipc::dispatch::{
-    BatchKind, Completion, DeferredBegin, MessagePosition, SessionSequences, Settings, StatementBinding, Timeouts,
+    BatchKind, Completion, DeferredBegin, DetachedBlock, MessagePosition, SessionSequences, Settings, StatementBinding,
+    Timeouts,
 };
 use waterline_types::Lsn;
 
@@ -28,8 +29,10 @@ pub struct PortableState {
     /// Covers the session's commits and insert checks.
     pub known_lsn: Lsn,
     pub is_in_transaction: bool,
-    /// Present while the transaction has no backend.
+    /// Present if the transaction had no backend after the last valid batch.
     pub deferred_begin: Option<DeferredBegin>,
+    /// The effects of that transaction, if it has any.
+    pub block: Option<DetachedBlock>,
     pub is_pinned: bool,
 }
 
@@ -55,6 +58,7 @@ impl PortableState {
             unnamed_definition: None,
             known_lsn: Lsn::ZERO,
             deferred_begin: None,
+            block: None,
             is_in_transaction: false,
             is_pinned,
         }
@@ -63,18 +67,28 @@ impl PortableState {
     /// `next_unnamed_statement` is about to replace the current one.
     pub fn needs_backend(&self, next_unnamed_statement: Option<&UnnamedStatement>) -> bool {
         let unnamed_statement = next_unnamed_statement.unwrap_or(&self.unnamed_statement);
-        self.is_in_transaction || self.is_pinned || matches!(unnamed_statement, UnnamedStatement::InBackend(_))
+        self.has_backend_transaction() || self.is_pinned || matches!(unnamed_statement, UnnamedStatement::InBackend(_))
     }
 
     pub fn has_backend_transaction(&self) -> bool {
         self.is_in_transaction && self.deferred_begin.is_none()
     }
 
+    /// Returns whether a batch has failed while the block had no backend.
+    pub fn has_failed_block(&self) -> bool {
+        self.deferred_begin.is_some_and(|begin| begin.is_aborted)
+    }
+
+    /// Returns whether an earlier batch of the transaction was admitted, and may have taken locks.
+    pub fn has_admitted_transaction(&self) -> bool {
+        self.has_backend_transaction() || self.block.is_some()
+    }
+
     /// Returns whether another backend could run `batch` again.
     pub fn can_repeat(&self, batch: &Batch) -> bool {
         let has_streamed_statement =
             matches!(&self.unnamed_statement, UnnamedStatement::InBackend(message) if message.is_empty());
-        !(self.is_in_transaction || self.is_pinned || has_streamed_statement || batch.has_late_change)
+        !(self.has_backend_transaction() || self.is_pinned || has_streamed_statement || batch.has_late_change)
             && batch.kind != BatchKind::Streamed
     }
 

@@ -93,6 +93,7 @@ pub unsafe fn initialize() {
         statistics::purge::register();
     }
     freshness::register_process();
+    locks::releaser::register_process();
     pg_sys::RegisterXactCallback(Some(observe_transaction), null_mut());
     pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());
     NEXT_AUTHENTICATION_HOOK = ClientAuthentication_hook;

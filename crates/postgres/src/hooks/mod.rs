@@ -28,6 +28,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     index::install_hooks();
     ctid::install_hooks();
     lock_releases::install_hooks();
+    transaction::block_locks::install_hooks();
     relation::install_hooks();
     transaction::install_hooks();
     session::notifications::install_hooks();

@@ -229,7 +229,7 @@ unsafe fn take_rows(call: FunctionCallInfo) -> Vec<Row> {
     rows
 }
 
-unsafe fn put_row(call: FunctionCallInfo, row: &Row) {
+pub(super) unsafe fn put_row(call: FunctionCallInfo, row: &Row) {
     let result = &*(*call).resultinfo.cast::<pg_sys::ReturnSetInfo>();
     assert_eq!(row.len(), (*result.setDesc).natts as usize, "the row has another column count than the result");
     let (values, nulls): (Vec<_>, Vec<_>) =

@@ -18,6 +18,8 @@ pub fn install_hooks() {
         (c"pg_stat_get_db_sessions_abandoned", get_counter),
         (c"pg_stat_get_db_sessions_fatal", get_counter),
         (c"pg_stat_get_db_sessions_killed", get_counter),
+        (c"pg_stat_get_db_xact_commit", get_counter),
+        (c"pg_stat_get_db_xact_rollback", get_counter),
         (c"pg_stat_reset", reset_counters),
     ]);
 }
@@ -35,6 +37,8 @@ unsafe extern "C-unwind" fn get_counter(call: FunctionCallInfo) -> Datum {
         pg_sys::F_PG_STAT_GET_DB_SESSIONS_ABANDONED => (AbandonedSessions, pg_sys::pg_stat_get_db_sessions_abandoned),
         pg_sys::F_PG_STAT_GET_DB_SESSIONS_FATAL => (FatalSessions, pg_sys::pg_stat_get_db_sessions_fatal),
         pg_sys::F_PG_STAT_GET_DB_SESSIONS_KILLED => (KilledSessions, pg_sys::pg_stat_get_db_sessions_killed),
+        pg_sys::F_PG_STAT_GET_DB_XACT_COMMIT => (Commits, pg_sys::pg_stat_get_db_xact_commit),
+        pg_sys::F_PG_STAT_GET_DB_XACT_ROLLBACK => (Rollbacks, pg_sys::pg_stat_get_db_xact_rollback),
         oid => unreachable!("function {oid} is no session counter"),
     };
     let database_oid = (*call).args.as_slice(1)[0].value.value() as u32;
@@ -51,6 +55,7 @@ unsafe extern "C-unwind" fn get_counter(call: FunctionCallInfo) -> Datum {
         (Some(microseconds), SessionMicroseconds | ActiveMicroseconds | IdleInTransactionMicroseconds) => {
             (microseconds as f64 / 1000.0).into_datum().expect("a float is not null")
         }
+        (Some(block_count), Commits | Rollbacks) => (original(call).value() as i64 + block_count).into(),
         (Some(session_count), _) => session_count.into(),
     }
 }

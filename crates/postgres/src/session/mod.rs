@@ -4,7 +4,6 @@ mod activity;
 mod client;
 mod counters;
 pub mod databases;
-mod gateway;
 mod login;
 mod login_catalog;
 pub mod notifications;
@@ -21,6 +20,7 @@ pub use self::client::set_client;
 pub use self::login_catalog::POSTGRES_EPOCH_MICROSECONDS;
 use crate::pg::builtin::{BuiltinFunction, replace_function};
 use crate::pg::error::OrRaise;
+use crate::transaction::gateway;
 
 unsafe extern "C" {
     fn waterline_set_show_hook(name: *const c_char, hook: pg_sys::GucShowHook);

@@ -4,20 +4,26 @@ use std::ffi::CString;
 use std::net::{IpAddr, SocketAddr};
 
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
-use pgrx::{FromDatum, pg_guard};
+use pgrx::{FromDatum, IntoDatum, pg_guard};
 use waterline_ipc::sessions::{FIRST_SESSION_NUMBER, SessionInfo, SessionRequest, SessionState};
 
 use super::client::{PidMap, get_client, resolve_pid};
 use super::{gateway, replace_functions};
 use crate::pg::builtin::get_builtin_oid;
 use crate::pg::ffi::call_guarded;
+use crate::transaction::block_locks::{self, PROXY_PID};
 use crate::transaction::waits::list_blocking_pids;
 use crate::transaction::waits::table_waits::is_wait_listed;
 
-/// The column `pid` of `pg_lock_status`.
+/// The columns of `pg_lock_status`.
+const LOCK_DATABASE_INDEX: usize = 1;
+const LOCK_RELATION_INDEX: usize = 2;
+const LOCK_VIRTUAL_ID_INDEX: usize = 5;
+const LOCK_HOLDER_INDEX: usize = 10;
 const LOCK_PID_INDEX: usize = 11;
-/// The column `granted` of `pg_lock_status`.
+const LOCK_MODE_INDEX: usize = 12;
 const LOCK_GRANTED_INDEX: usize = 13;
+const LOCK_FAST_PATH_INDEX: usize = 14;
 
 unsafe extern "C-unwind" {
     fn GetSafeSnapshotBlockingPids(pid: i32, output: *mut i32, max_count: i32) -> i32;
@@ -94,6 +100,7 @@ unsafe extern "C-unwind" fn call_for_backend(call: FunctionCallInfo) -> Datum {
 /// Materializes the rows, which PostgreSQL returns one for each call from a snapshot that the first call takes.
 #[pg_guard]
 unsafe extern "C-unwind" fn list_locks(call: FunctionCallInfo) -> Datum {
+    block_locks::release_awaited_locks();
     let result = (*call).resultinfo.cast::<pg_sys::ReturnSetInfo>();
     let fetch_row =
         || Some(pg_sys::pg_lock_status(call)).filter(|_| (*result).isDone != pg_sys::ExprDoneCond::ExprEndResult);
@@ -110,12 +117,37 @@ unsafe extern "C-unwind" fn list_locks(call: FunctionCallInfo) -> Datum {
         pg_sys::heap_deform_tuple(&mut tuple, (*result).setDesc, values.as_mut_ptr(), nulls.as_mut_ptr());
         let pid = values[LOCK_PID_INDEX].value() as i32;
         let is_listed = values[LOCK_GRANTED_INDEX].value() != 0 || is_wait_listed(pid);
-        if let Some(pid) = pids.to_visible_pid(pid).filter(|_| is_listed) {
+        if let Some(pid) = pids.to_visible_pid(pid).filter(|_| is_listed && pid != PROXY_PID) {
             values[LOCK_PID_INDEX] = pid.into();
             pg_sys::tuplestore_putvalues((*result).setResult, (*result).setDesc, values.as_ptr(), nulls.as_ptr());
         }
     }
+    put_detached_locks(call, column_count);
     Datum::null()
+}
+
+/// Adds the table locks and the virtual transaction id of each detached block to the result of `pg_lock_status`.
+unsafe fn put_detached_locks(call: FunctionCallInfo, column_count: usize) {
+    for block in block_locks::iter_detached_blocks() {
+        let tag = block.get_lock().to_tag();
+        let transaction_id = format!("{}/{}", tag.locktag_field1, tag.locktag_field2).into_datum();
+        let put_lock = |lock_type: &str, mode: u32, object: &[(usize, Option<Datum>)]| {
+            let mode_name = pg_sys::GetLockmodeName(tag.locktag_lockmethodid.into(), mode as i32);
+            let mut row = vec![None; column_count];
+            row[0] = lock_type.into_datum();
+            object.iter().for_each(|&(index, value)| row[index] = value);
+            row[LOCK_HOLDER_INDEX] = transaction_id;
+            row[LOCK_PID_INDEX] = Some(block.slot.get_session_number().into());
+            row[LOCK_MODE_INDEX] = Some(pg_sys::cstring_to_text(mode_name).into());
+            row[LOCK_GRANTED_INDEX..=LOCK_FAST_PATH_INDEX].fill(Some(true.into()));
+            super::activity::put_row(call, &row);
+        };
+        for lock in block.slot.iter_locks() {
+            let database = (LOCK_DATABASE_INDEX, Some(block.slot.get_database_oid().into()));
+            put_lock("relation", lock.mode, &[database, (LOCK_RELATION_INDEX, Some(lock.relation_oid.into()))]);
+        }
+        put_lock("virtualxid", pg_sys::ExclusiveLock, &[(LOCK_VIRTUAL_ID_INDEX, transaction_id)]);
+    }
 }
 
 /// Runs `list_pids` for the backend of `visible_pid`, and translates its result.

@@ -36,7 +36,7 @@ const MIN_POSITION: u64 = 1 << 40;
 /// A transaction starts in `MIN_POSITION..MAX_START_POSITION`, which leaves it 8 TB of identifiers.
 const MAX_START_POSITION: u64 = 1 << 43;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Handle {
     pub table: TableId,
     pub origin: Origin,
@@ -277,6 +277,12 @@ pub fn expose_identifiers() {
 
 pub fn are_identifiers_exposed() -> bool {
     STORE.borrow().positions_by_version.is_some()
+}
+
+/// Returns the size of the transaction's handles.
+pub fn count_bytes() -> u64 {
+    let store = STORE.borrow();
+    store.get_end_position() - store.start_position
 }
 
 pub fn clear_handles() {

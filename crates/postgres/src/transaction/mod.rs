@@ -4,15 +4,19 @@
 //! point: the local commit that follows only records catalog changes that the log already holds.
 
 pub mod barrier;
+pub mod block_locks;
 mod bulk;
 pub mod catalog;
+pub mod gateway;
 pub mod handle;
 pub mod lock_releases;
 pub mod parallel;
 pub mod past;
+pub mod savepoints;
 pub mod snapshot;
 pub mod speculation;
 pub mod spill;
+pub mod suspension;
 pub mod temporary_tables;
 pub mod waits;
 
@@ -40,6 +44,8 @@ pub type StorageTransaction = Transaction<Connection>;
 struct Session {
     transaction: StorageTransaction,
     is_active: bool,
+    /// False if the transaction is active only because it was resumed.
+    is_used: bool,
     /// The connection may be closed, so it is replaced after the transaction.
     has_connection_error: bool,
     /// The connection also carries the client's messages, so it is never replaced.
@@ -117,6 +123,7 @@ impl Session {
         Ok(Self {
             transaction,
             is_active: false,
+            is_used: false,
             has_connection_error: false,
             is_pooled: false,
             savepoints: Vec::new(),
@@ -130,6 +137,7 @@ impl Session {
 
     #[inline]
     fn begin_use(&mut self) -> Result<()> {
+        self.is_used = true;
         if !self.is_active {
             self.is_active = true;
             self.transaction.set_catalog_lsn(freshness::get_transaction_catalog_lsn());
@@ -220,6 +228,11 @@ pub fn with_active<T>(function: impl FnOnce(&mut StorageTransaction) -> T) -> Op
         .as_mut()
         .filter(|session| session.is_active)
         .map(|session| run_operation(&mut session.transaction, function))
+}
+
+/// Returns whether PostgreSQL's current transaction has used storage.
+pub fn has_used_storage() -> bool {
+    SESSION.borrow().as_ref().is_some_and(|session| session.is_active && session.is_used)
 }
 
 #[cold]
@@ -317,7 +330,14 @@ unsafe fn end_transaction() {
     crate::access::sequence::clear_old_values();
     crate::pg::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
+    savepoints::end_transaction();
+    freshness::set_resumed_catalog_lsn(None);
+    let is_repeated = speculation::is_discarded_in_block();
+    if is_repeated {
+        suspension::undo_statements();
+    }
     roll_back();
+    block_locks::end_transaction(is_repeated || suspension::is_detaching());
     spill::release_disk_space();
 }
 
@@ -337,6 +357,7 @@ fn roll_back() {
 unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
     use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT, XACT_EVENT_PRE_COMMIT, XACT_EVENT_PRE_PREPARE};
     match event {
+        XACT_EVENT_PRE_COMMIT if suspension::is_detaching() => {}
         XACT_EVENT_PRE_COMMIT => {
             // PostgreSQL runs the ON COMMIT actions of temporary tables after this event, but they can fail or be
             // canceled. Clearing the flag leaves its own call nothing to do.
@@ -378,6 +399,7 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
         SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB => NESTING_LEVEL.set(level - 1),
         _ => return,
     }
+    savepoints::end_subtransaction(event == SUBXACT_EVENT_ABORT_SUB);
     if event == SUBXACT_EVENT_ABORT_SUB {
         table_waits::accept_outcome();
         epochs::resume_current_epoch();

@@ -1,13 +1,14 @@
 //! Records which rows a transaction has locked FOR UPDATE, which decides how FOR KEY SHARE treats its updates.
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use waterline_types::TableId;
 use waterline_types::key::hash_table_key;
 
 const MAX_RECORDED_KEYS: usize = 64 * 1024;
 const MAX_RETAINED_KEYS: usize = 256;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct ExclusiveLocks {
     /// By the hash of a key, the first request that locked it.
     request_numbers: HashMap<u32, u32>,
@@ -31,6 +32,10 @@ impl ExclusiveLocks {
         let is_recorded =
             !self.request_numbers.is_empty() && self.request_numbers.contains_key(&hash_table_key(table, key));
         (is_recorded || !self.has_overflowed).then_some(is_recorded)
+    }
+
+    pub fn get_key_count(&self) -> usize {
+        self.request_numbers.len()
     }
 
     pub fn clear(&mut self) {

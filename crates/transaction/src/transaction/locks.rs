@@ -25,6 +25,7 @@ pub struct Violation {
 }
 
 /// A lock under which no other transaction can change the row.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(super) struct HeldLock {
     pub mode: LockMode,
     pub version: Option<RowVersion>,
@@ -470,6 +471,7 @@ impl<S: Storage> Transaction<S> {
         requires_row: bool,
     ) -> LockRequest {
         let accepts_hand_over = self.is_speculating()
+            && !self.is_statement_speculation
             && matches!(wait_policy, WaitPolicy::Block | WaitPolicy::WhileKeyIsStable(None))
             && matches!(&targets[..], [target] if self.hand_over_backoffs.try_use(target.table));
         LockRequest { requires_row, accepts_hand_over, ..self.build_lock_request(targets, wait_policy) }

@@ -54,6 +54,7 @@ impl<S: Storage> Transaction<S> {
         self.validate_speculation().await?;
         self.check_inserts().await?;
         self.end_attempt().await?;
+        self.has_provisional_locks = true;
         let slot_range = self.storage.get_lock_slots().map(|slots| slots.allocate_range(targets.len()));
         let first_slot = slot_range.as_ref().map(|range| range.first_number);
         Ok((LockRequest { slot_range, ..self.build_lock_request(targets, WaitPolicy::NoWait) }, first_slot))

@@ -97,6 +97,10 @@ impl MemoryWrites {
         self.segment_ends.push(self.entries.len());
     }
 
+    pub fn iter_offsets(&self) -> impl Iterator<Item = usize> {
+        self.entries.iter().map(|entry| entry.offset)
+    }
+
     pub fn iter_segments(&self) -> impl Iterator<Item = &[Entry]> {
         let starts = std::iter::once(&0).chain(&self.segment_ends);
         starts.zip(&self.segment_ends).map(|(&start, &end)| &self.entries[start..end])

@@ -4,6 +4,7 @@
 //! and removes nothing. When the memory limit is reached, each table's writes move to a sorted run in a temporary file.
 
 mod cursor;
+mod image;
 mod memory;
 mod record;
 mod run;
@@ -19,6 +20,7 @@ use waterline_types::{Direction, KeyRange, Replaced, Result, TableId};
 
 use self::cursor::WriteCursor;
 pub(crate) use self::cursor::WrittenKey;
+pub(crate) use self::image::WriteSetImage;
 use self::memory::MemoryWrites;
 use self::record::{Entry, KeyPrefix, Record, get_key_prefix};
 use self::run::Run;
@@ -144,7 +146,14 @@ impl WriteSet {
         if self.arena.len() + overhead_bytes >= self.memory_limit_bytes {
             self.spill_to_disk()?;
         }
-        let prefix = get_key_prefix(key);
+        self.add_entry(table, Entry { prefix: get_key_prefix(key), offset: self.arena.len() });
+        Record { key, number: self.write_count, command, replaced, row }.encode(&mut self.arena);
+        self.write_count += 1;
+        Ok(())
+    }
+
+    #[inline]
+    fn add_entry(&mut self, table: TableId, entry @ Entry { prefix, .. }: Entry) {
         let index = self.find_table(table).unwrap_or_else(|index| {
             let (runs, memory) = Default::default();
             self.tables.insert(index, TableWrites { id: table, max_prefix: prefix, runs, memory });
@@ -152,10 +161,7 @@ impl WriteSet {
         });
         let writes = &mut self.tables[index];
         writes.max_prefix = writes.max_prefix.max(prefix);
-        writes.memory.push(Entry { prefix, offset: self.arena.len() });
-        Record { key, number: self.write_count, command, replaced, row }.encode(&mut self.arena);
-        self.write_count += 1;
-        Ok(())
+        writes.memory.push(entry);
     }
 
     /// Undoes every write after the first `write_count`.

@@ -21,12 +21,15 @@ use std::mem::MaybeUninit;
 
 use pgrx::pg_sys::{self, TableAmRoutine};
 
-pub use self::foreign_keys::{install_hooks, record_constraint_setting};
+pub use self::foreign_keys::{
+    DeferredTriggers, can_capture_triggers, capture_triggers, install_hooks, record_constraint_setting,
+};
 pub use self::increments::KeyedUpdate;
 pub use self::lock::{
     LockedRowScope, create_lock_mark, find_stable_row, has_own_write_since, lock_if_absent, lock_key, lock_key_if_free,
     lock_stable_row, record_scan_lock, try_lock_if_absent,
 };
+pub use self::modify::{may_have_deleted_rows, record_deletion};
 pub use self::moves::{Destination, find_committed_move};
 pub use self::relocation::Relocation;
 pub use self::scan::get_slot_scan;

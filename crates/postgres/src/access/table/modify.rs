@@ -35,6 +35,14 @@ static ENCODING_CONTEXT: BackendLocal<Cell<pg_sys::MemoryContext>> = BackendLoca
 /// Spares the inserts of a session that never deletes a look-up.
 static HAS_DELETED_ROWS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
+pub fn may_have_deleted_rows() -> bool {
+    HAS_DELETED_ROWS.get()
+}
+
+pub fn record_deletion() {
+    HAS_DELETED_ROWS.set(true);
+}
+
 /// The columns whose stored values differ between two versions of a row.
 pub struct ChangedColumns(SmallVec<[bool; 32]>);
 
@@ -258,7 +266,7 @@ pub unsafe extern "C-unwind" fn delete_row(
         if is_changing_partition { Destination::OtherPartition } else { Destination::Deleted },
         command,
     );
-    HAS_DELETED_ROWS.set(true);
+    record_deletion();
     pg_sys::pgstat_count_heap_delete(table);
     TM_Result::TM_Ok
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid};
 use waterline_ipc::block_on;
+use waterline_ipc::sessions::{FIRST_SESSION_NUMBER, SessionRequest};
 use waterline_types::process_name::get_node_name;
 use waterline_types::{Lsn, Record, Result, error};
 
@@ -20,6 +21,7 @@ use crate::ddl::{apply, locks};
 use crate::transaction::catalog::shared::{get_state, request_rebuild};
 use crate::transaction::catalog::store::{self, HistoryEntry, try_run_separately};
 use crate::transaction::catalog::{object_ids, progress};
+use crate::transaction::gateway;
 
 /// The supervisor reads these two files in the data directory.
 const READY_FILE: &str = "waterline.ready";
@@ -276,7 +278,10 @@ impl Launcher {
                 let is_terminable = |&blocking_pid: &i32| blocking_pid > 0 && blocking_pid != committer_pid;
                 for blocking_pid in locks::get_blocking_pids(pid).into_iter().filter(is_terminable) {
                     pgrx::log!("terminating process {blocking_pid}, which blocks a committed schema change");
-                    libc::kill(blocking_pid, libc::SIGTERM);
+                    match blocking_pid {
+                        FIRST_SESSION_NUMBER.. => drop(gateway::send_request(SessionRequest::Terminate(blocking_pid))),
+                        _ => drop(libc::kill(blocking_pid, libc::SIGTERM)),
+                    }
                 }
                 last_progress.1 = Instant::now();
             }

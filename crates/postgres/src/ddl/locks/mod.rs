@@ -8,6 +8,7 @@ pub mod dependencies;
 pub mod fence;
 pub mod missed;
 pub mod order;
+pub mod releaser;
 pub mod wait_chains;
 
 use std::cell::{Cell, RefCell};
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::ddl::peers;
 use crate::ddl::publish::local_objects::is_local_object;
 use crate::pg::local::BackendLocal;
+use crate::transaction::block_locks::{self, OpenBlock, PROXY_PID};
 use crate::transaction::catalog::{FIRST_USER_OID, NAMESPACE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub const APPLY_LOCK: HeldLock = HeldLock::for_local_purpose(0, 0);
 static CREATED_OIDS: BackendLocal<RefCell<BTreeSet<u32>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
 
 static BARRIER_HOLDERS: BackendLocal<RefCell<BTreeMap<HeldLock, Vec<pg_sys::VirtualTransactionId>>>> =
+    BackendLocal::new(RefCell::new(BTreeMap::new()));
+static BARRIER_BLOCKS: BackendLocal<RefCell<BTreeMap<HeldLock, Vec<OpenBlock>>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
 
 /// Counts the advisory and table locks that this backend has extended to the cluster.
@@ -64,6 +68,7 @@ pub fn is_created_object(oid: u32) -> bool {
 pub fn end_transaction() {
     CREATED_OIDS.borrow_mut().clear();
     BARRIER_HOLDERS.borrow_mut().clear();
+    BARRIER_BLOCKS.borrow_mut().clear();
 }
 
 /// Makes the top-level transaction the current resource owner until it is dropped. Unwinding closes relations, which needs
@@ -157,11 +162,22 @@ impl HeldLock {
         });
         BARRIER_HOLDERS.borrow_mut().insert(self, holders.clone());
         holders.into_iter().for_each(|holder| _ = pg_sys::VirtualXactLock(holder, true));
+        self.wait_for_detached_blocks();
+    }
+
+    /// Completes a barrier's wait for the transactions of backends, which end when their blocks detach.
+    pub unsafe fn wait_for_detached_blocks(self) {
+        if self.is_barrier {
+            let list_blocks = || block_locks::list_conflicting_blocks(&self.to_tag(), self.mode as i32);
+            let blocks = BARRIER_BLOCKS.borrow_mut().entry(self).or_insert_with(list_blocks).clone();
+            blocks.into_iter().for_each(|block| block.wait_for_end());
+        }
     }
 
     pub unsafe fn release(self) {
         if self.is_barrier {
             BARRIER_HOLDERS.borrow_mut().remove(&self);
+            BARRIER_BLOCKS.borrow_mut().remove(&self);
             return;
         }
         pg_sys::LockRelease(&self.to_tag(), self.mode as i32, false);
@@ -242,8 +258,9 @@ pub unsafe fn list_cluster_locks() -> Vec<HeldLock> {
     locks
 }
 
-/// Returns the processes that hold or await a lock ahead of the waiting process `pid`.
+/// Returns the processes that hold or await a lock ahead of the waiting process `pid`. A detached block has its session's number.
 pub unsafe fn get_blocking_pids(pid: i32) -> Vec<i32> {
+    block_locks::release_awaited_locks();
     let array = pgrx::direct_function_call_as_datum(
         // SAFETY: `direct_function_call_as_datum` passes a valid call descriptor.
         |call| unsafe { pg_sys::pg_blocking_pids(call) },
@@ -252,10 +269,16 @@ pub unsafe fn get_blocking_pids(pid: i32) -> Vec<i32> {
     let array = array.expect("pg_blocking_pids does not return null").cast_mut_ptr::<pg_sys::ArrayType>();
     // The launcher has no database, so it cannot look up the element type as `with_array_elements` does.
     let dimensions = array.add(1).cast::<i32>();
-    let pids = match (*array).ndim {
+    let mut pids = match (*array).ndim {
         0 => Vec::new(),
         _ => std::slice::from_raw_parts(dimensions.add(2), *dimensions as usize).to_vec(),
     };
     pg_sys::pfree(array.cast());
+    if pids.extract_if(.., |pid| *pid == PROXY_PID).count() > 0
+        && let Some(waiter) = pg_sys::BackendPidGetProc(pid).as_ref()
+        && let Some(lock) = (&raw const waiter.waitLock).read_volatile().as_ref()
+    {
+        pids.extend(block_locks::list_holder_sessions(&{ lock.tag }, waiter.waitLockMode));
+    }
     pids
 }

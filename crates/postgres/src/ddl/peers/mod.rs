@@ -311,6 +311,7 @@ pub unsafe fn acquire_locks(locks: &[HeldLock]) -> bool {
 
 pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>) -> bool {
     let locks: Vec<_> = locks.iter().copied().filter(|lock| !is_granted(lock)).collect();
+    locks.iter().for_each(|lock| lock.wait_for_detached_blocks());
     if locks.is_empty() {
         return false;
     }

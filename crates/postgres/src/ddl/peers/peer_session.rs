@@ -34,6 +34,7 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     nodes::set_can_yield(matches!(request, PeerRequest::Lock { can_yield: true, .. }));
     match request {
         PeerRequest::Lock { .. } | PeerRequest::WaitForLocks { .. } | PeerRequest::CheckTemporaryDependents { .. } => {
+            crate::transaction::block_locks::release_unlisted_locks();
             wait_deadline::run_with_deadline(|| serve_request(request))
         }
         _ => serve_request(request),

@@ -1,7 +1,7 @@
-//! Begins the transaction block whose BEGIN the gateway has answered.
+//! Begins PostgreSQL's transaction for a block that has had no backend.
 
 use pgrx::pg_sys;
-use waterline_ipc::dispatch::{DeferredBegin, IsolationLevel};
+use waterline_ipc::dispatch::{DeferredBegin, IsolationLevel, TransactionModes};
 
 use crate::pg::{ffi, settings};
 use crate::session::POSTGRES_EPOCH_MICROSECONDS;
@@ -23,23 +23,28 @@ pub unsafe fn begin_block(begin: DeferredBegin) {
     pg_sys::SetParallelStartTimestamps(start_time, start_time);
     pg_sys::StartTransactionCommand();
     pg_sys::BeginTransactionBlock();
-    let format_flag = |flag| if flag { c"on" } else { c"off" };
-    let format_level = |level| match level {
-        IsolationLevel::ReadUncommitted => c"read uncommitted",
-        IsolationLevel::ReadCommitted => c"read committed",
-        IsolationLevel::RepeatableRead => c"repeatable read",
-        IsolationLevel::Serializable => c"serializable",
-    };
-    let modes = [
-        (c"transaction_isolation", begin.modes.isolation_level.map(format_level)),
-        (c"transaction_read_only", begin.modes.is_read_only.map(format_flag)),
-        (c"transaction_deferrable", begin.modes.is_deferrable.map(format_flag)),
-    ];
-    for (name, value) in modes.into_iter().filter_map(|(name, value)| Some((name.as_ptr(), value?.as_ptr()))) {
-        pg_sys::SetConfigOption(name, value, pg_sys::GucContext::PGC_USERSET, pg_sys::GucSource::PGC_S_SESSION);
-    }
+    let TransactionModes { isolation_level, is_read_only, is_deferrable } = begin.modes;
+    // As for AND CHAIN. The next transaction starts from the defaults again.
+    pg_sys::XactIsoLevel = isolation_level.map_or(pg_sys::XactIsoLevel, |level| level as i32);
+    pg_sys::XactReadOnly = is_read_only.unwrap_or(pg_sys::XactReadOnly);
+    pg_sys::XactDeferrable = is_deferrable.unwrap_or(pg_sys::XactDeferrable);
     pg_sys::CommitTransactionCommand();
     if begin.is_aborted {
         pg_sys::AbortCurrentTransaction();
+    }
+}
+
+/// Returns what `begin_block` needs to begin the current block again.
+pub unsafe fn describe_block() -> DeferredBegin {
+    use IsolationLevel::{ReadCommitted, ReadUncommitted, RepeatableRead, Serializable};
+    let levels = [ReadUncommitted, ReadCommitted, RepeatableRead, Serializable];
+    DeferredBegin {
+        start_time: pg_sys::GetCurrentTransactionStartTimestamp() + POSTGRES_EPOCH_MICROSECONDS,
+        is_aborted: false,
+        modes: TransactionModes {
+            isolation_level: Some(levels[pg_sys::XactIsoLevel as usize]),
+            is_read_only: Some(pg_sys::XactReadOnly),
+            is_deferrable: Some(pg_sys::XactDeferrable),
+        },
     }
 }

@@ -59,6 +59,7 @@ pub unsafe fn try_defer_checks(query: &QueryDesc) -> bool {
         && [pg_sys::StatementTimeout, pg_sys::IdleInTransactionSessionTimeout]
             .iter()
             .all(|timeout_ms| !(1..MIN_TIMEOUT_MS).contains(timeout_ms))
+        && super::block::is_likely_to_keep_backend()
         && super::is_last_statement_in_block(query);
     STATE.replace(if can_defer { State::Deferred } else { State::None });
     if can_defer {

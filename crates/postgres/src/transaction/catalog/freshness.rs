@@ -8,6 +8,7 @@
 //!   other nodes.
 //! - Each confirmation renews the node's session with the log, so a node with a lease can lock and commit.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -19,7 +20,9 @@ use super::progress::{self, is_blocking_applier};
 use crate::ddl::apply::launcher::{describe_process, wait_for_latch};
 use crate::ddl::peers::nodes;
 use crate::pg::error::Report;
+use crate::pg::local::BackendLocal;
 use crate::session::pool::interrupts::is_statement_interrupted;
+use crate::transaction::block_locks;
 use crate::transaction::catalog::shared::{get_progress_variable, get_state, get_transaction_starts};
 use crate::transaction::catalog::store::{self, try_run_separately};
 
@@ -28,6 +31,9 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL_MS: i64 = 20;
 /// A node that cannot reach storage must still run ROLLBACK.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The position at the start of the block that the current transaction continues.
+static RESUMED_CATALOG_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 
 /// All zeros is the initial state.
 pub struct CatalogLeaseState {
@@ -151,6 +157,7 @@ impl CatalogLeaseState {
         if lsn.0 > self.missed_change_lsn.load(SeqCst) {
             get_state().missed_locks.record_event();
             self.missed_change_lsn.store(lsn.0, SeqCst);
+            block_locks::get_table().record_catalog_event();
         }
     }
 
@@ -173,9 +180,16 @@ impl CatalogLeaseState {
     }
 }
 
+pub fn set_resumed_catalog_lsn(lsn: Option<Lsn>) {
+    RESUMED_CATALOG_LSN.set(lsn);
+}
+
 /// Returns the position that was confirmed when the current transaction began.
 #[inline]
 pub fn get_transaction_catalog_lsn() -> Lsn {
+    if let Some(lsn) = RESUMED_CATALOG_LSN.get() {
+        return lsn;
+    }
     let newest_lsn = get_state().freshness.get_confirmed_lsn();
     // SAFETY: a process that runs a transaction has a `PGPROC`, and only that process changes its ids.
     let (index, id) = unsafe { (pg_sys::MyProcNumber as usize, (*pg_sys::MyProc).vxid.lxid) };

@@ -134,6 +134,7 @@ impl SharedState {
     pub fn advance(&self, version: u64, lsn: Lsn) {
         self.applied_version.fetch_max(version, Ordering::SeqCst);
         self.schema_lsn.fetch_max(lsn.0, Ordering::SeqCst);
+        crate::transaction::block_locks::get_table().record_catalog_event();
     }
 
     pub fn get_visible_version(&self) -> u64 {

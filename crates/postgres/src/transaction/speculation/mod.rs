@@ -2,7 +2,8 @@
 //!
 //! A batch that arrives outside a transaction can be repeated until it has had an effect. Its first transaction may
 //! therefore speculate: if its reads turn out to be outdated, or it raises an error, PostgreSQL ends it in the usual
-//! way, and the gateway drops the output and sends the batch again.
+//! way, and the gateway drops the output and sends the batch again. So may a batch of a detached block, whose earlier state
+//! the gateway keeps.
 //!
 //! **Invariant.** The client sees nothing, and nothing happens that cannot be repeated, before the reads are validated.
 //! Whatever might break that calls `barrier::prepare_side_effect` first.
@@ -17,7 +18,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CmdType, NodeTag};
 use waterline_ipc::block_on;
 use waterline_ipc::dispatch::{Attempt, Outcome, SequenceValueList};
-use waterline_transaction::request::CommitRequest;
+use waterline_transaction::request::{CommitRequest, Request};
 
 pub use self::sequences::{
     discard_sequence_values, has_sequence_grant, record_sequence_grant, return_sequence_value, return_unused_values,
@@ -54,6 +55,9 @@ enum Mode {
 }
 
 static MODE: BackendLocal<Cell<Mode>> = BackendLocal::new(Cell::new(Mode::Direct));
+static IS_IN_BLOCK: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// Of a block that has detached during its speculation.
+static VALIDATION_REQUEST: BackendLocal<RefCell<Option<Box<Request>>>> = BackendLocal::new(RefCell::new(None));
 static HAS_SPECULATED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static DEFERRED_REQUEST: BackendLocal<RefCell<Option<Box<CommitRequest>>>> = BackendLocal::new(RefCell::new(None));
 static NEXT_LOG_HOOK: BackendLocal<Cell<pg_sys::emit_log_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -87,6 +91,26 @@ pub fn has_speculated() -> bool {
     HAS_SPECULATED.get()
 }
 
+pub fn is_discarded() -> bool {
+    matches!(MODE.get(), Mode::Discarded { .. })
+}
+
+/// Returns whether the batch must run again, in a block that began before it.
+pub fn is_discarded_in_block() -> bool {
+    IS_IN_BLOCK.get() && is_discarded()
+}
+
+/// Must run before each batch.
+pub fn set_in_block(is_in_block: bool) {
+    IS_IN_BLOCK.set(is_in_block);
+}
+
+/// Leaves the `request` that validates the speculation, if any, to the gateway. The batch must end.
+pub fn defer_validation(request: Option<Request>) {
+    MODE.set(Mode::Direct);
+    VALIDATION_REQUEST.replace(request.map(Box::new));
+}
+
 pub fn has_deferred_commit() -> bool {
     matches!(MODE.get(), Mode::Deferred { .. })
 }
@@ -99,8 +123,10 @@ pub fn begin_batch(attempt: Attempt, unused_sequence_values: SequenceValueList) 
 
 pub fn end_batch() -> (Outcome, SequenceValueList) {
     let outcome = match get_mode() {
-        Mode::Direct | Mode::Repeatable(_) => Outcome::Final,
-        Mode::Speculative => unreachable!("a speculation ends with its transaction, or before BEGIN"),
+        Mode::Direct | Mode::Repeatable(_) => VALIDATION_REQUEST.take().map_or(Outcome::Final, |request| {
+            Outcome::Unvalidated { request, valid_output_bytes: output::get_valid_byte_count() }
+        }),
+        Mode::Speculative => unreachable!("a speculation ends with its transaction or its batch, or before BEGIN"),
         Mode::Discarded { next_attempt } => Outcome::Discarded { next_attempt },
         Mode::Deferred { is_speculative } => Outcome::Deferred {
             request: DEFERRED_REQUEST.take().expect("a deferred commit has a request"),
@@ -139,17 +165,20 @@ unsafe fn begin_speculation(statement: &pg_sys::PlannedStmt, attempt: Attempt) {
         || !is_worth_speculating(statement)
         || snapshot::uses_transaction_snapshot()
         || settings::get_read_lsn().is_some()
-        || transaction::with_active(|_| ()).is_some()
+        || transaction::has_used_storage()
     {
         return;
     }
     output::begin_speculative_output();
     snapshot::discard_position();
     HAS_SPECULATED.set(true);
+    let begin_reading_cache = |transaction: &mut transaction::StorageTransaction| {
+        Ok(if IS_IN_BLOCK.get() { transaction.begin_statement_speculation() } else { transaction.begin_speculation() })
+    };
     if attempt == Attempt::Locking {
         transaction::with(|transaction| block_on(transaction.speculate_without_cache()));
         MODE.set(Mode::Speculative);
-    } else if let Some((_, schema_lsn)) = transaction::with(|transaction| Ok(transaction.begin_speculation())) {
+    } else if let Some((_, schema_lsn)) = transaction::with(begin_reading_cache) {
         MODE.set(Mode::Speculative);
         progress::wait_for_schema(schema_lsn);
     }

@@ -17,6 +17,7 @@ use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
 use crate::session::pool;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
+use crate::transaction::block_locks;
 
 const PROCEDURE_CACHE: c_int = pg_sys::SysCacheIdentifier::PROCOID as c_int;
 
@@ -159,7 +160,11 @@ fn prepare_effects(function_oid: Oid, class: FunctionClass) {
     }
     match class {
         FunctionClass::ChangesSettings => pool::record_settings_change(),
-        FunctionClass::NeedsBackend => pool::pin_backend(),
+        FunctionClass::Unrepeatable => block_locks::retain_block(),
+        FunctionClass::NeedsBackend => {
+            block_locks::retain_block();
+            pool::pin_backend();
+        }
         _ => {}
     }
 }

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use pgrx::pg_sys::{self, LOCKMODE, PGPROC};
 
+use crate::transaction::block_locks;
+
 pub struct LocalWait {
     pub waiter: *mut PGPROC,
     lock: *mut pg_sys::LOCK,
@@ -79,11 +81,13 @@ pub unsafe fn iter_processes() -> impl Iterator<Item = *mut PGPROC> {
     (0..global.allProcCount as usize).map(|index| global.allProcs.add(index)).filter(|&process| (*process).pid != 0)
 }
 
+/// A detached block has its session's number.
 unsafe fn list_holder_pids(lock: *mut pg_sys::LOCK, mode: LOCKMODE) -> Vec<i32> {
     let (tag, mut holder_count) = ((&raw const (*lock).tag).read_volatile(), 0);
     let holders = pg_sys::GetLockConflicts(&tag, mode, &mut holder_count);
     let holders = std::slice::from_raw_parts(holders, holder_count as usize).iter();
-    holders.map(|holder| (*(*pg_sys::ProcGlobal).allProcs.add(holder.procNumber as usize)).pid).collect()
+    let pids = holders.map(|holder| (*(*pg_sys::ProcGlobal).allProcs.add(holder.procNumber as usize)).pid);
+    pids.chain(block_locks::list_holder_sessions(&tag, mode)).collect()
 }
 
 /// Allocates in the current memory context.

@@ -61,6 +61,9 @@ pub fn clear_batches() {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn handle_deleted_row(call: FunctionCallInfo) -> Datum {
+    if super::deferred::try_capture_call(call) {
+        return Datum::null();
+    }
     let function_oid = (*(*call).flinfo).fn_oid.to_u32();
     let original = TRIGGERS.iter().zip(ORIGINAL_TRIGGERS.get()).find(|((oid, _), _)| *oid == function_oid);
     let original = original.and_then(|(_, function)| function).expect("the wrapper is called under a wrapped OID");

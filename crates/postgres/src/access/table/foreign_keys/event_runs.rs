@@ -7,13 +7,14 @@ use std::cell::RefCell;
 use std::ops::RangeInclusive;
 
 use pgrx::pg_sys::Relation;
+use serde::{Deserialize, Serialize};
 use waterline_transaction::{CommandId, Origin};
 use waterline_types::TableId;
 
 use crate::pg::local::BackendLocal;
 use crate::transaction;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum RowEvent {
     Insert(CommandId),
     /// With the position of the row's handle.
@@ -24,7 +25,8 @@ pub enum RowEvent {
     KeyUpdate,
 }
 
-struct EventRuns {
+#[derive(Serialize, Deserialize)]
+pub(super) struct EventRuns {
     last_event: RowEvent,
     /// Ascending ranges of write numbers. Only the last can have a single event.
     runs: Vec<RangeInclusive<u64>>,
@@ -35,6 +37,16 @@ struct EventRuns {
 const NO_RUNS: EventRuns =
     EventRuns { last_event: RowEvent::KeyUpdate, runs: Vec::new(), reference_changes: Vec::new() };
 static RUNS: BackendLocal<RefCell<EventRuns>> = BackendLocal::new(RefCell::new(NO_RUNS));
+
+impl Default for EventRuns {
+    fn default() -> Self {
+        NO_RUNS
+    }
+}
+
+pub(super) fn replace_runs(runs: EventRuns) -> EventRuns {
+    RUNS.replace(runs)
+}
 
 pub(super) fn clear_runs() {
     RUNS.replace(NO_RUNS);

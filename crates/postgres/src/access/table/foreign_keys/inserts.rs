@@ -68,6 +68,9 @@ pub fn clear_batches() {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn check_new_row(call: pg_sys::FunctionCallInfo) -> Datum {
+    if super::deferred::try_capture_call(call) {
+        return Datum::null();
+    }
     let trigger = get_batchable_trigger(call);
     if trigger.is_some_and(|trigger| has_passed(trigger)) {
         return Datum::null();

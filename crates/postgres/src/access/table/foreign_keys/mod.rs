@@ -5,6 +5,7 @@
 //!
 //! Invariant: a batch locks rows only if no trigger that runs before theirs can wait for another transaction.
 
+mod deferred;
 mod deletes;
 mod event_runs;
 mod inserts;
@@ -15,6 +16,7 @@ use std::ffi::c_void;
 
 use pgrx::pg_sys::{self, Oid, TriggerData};
 
+pub use self::deferred::{DeferredTriggers, can_capture_triggers, capture_triggers};
 pub use self::event_runs::{RowEvent, record_event};
 use super::modify::ChangedColumns;
 use crate::access::relation::TableLayout;
@@ -50,6 +52,7 @@ unsafe fn iter_triggers<'a>(
 pub unsafe fn install_hooks() {
     inserts::wrap_triggers();
     deletes::wrap_triggers();
+    deferred::wrap_triggers();
     pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
     pg_sys::RegisterSubXactCallback(Some(handle_subtransaction_event), std::ptr::null_mut());
 }

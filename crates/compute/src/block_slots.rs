@@ -1,0 +1,61 @@
+//! Assigns the slots of the node's [`BlockTable`] to sessions.
+
+use std::fs::File;
+use std::sync::OnceLock;
+
+use parking_lot::Mutex;
+use waterline_ipc::block_table::{BlockSlot, BlockTable};
+use waterline_types::Result;
+
+/// Outlives each postmaster.
+static SLOTS: OnceLock<BlockSlots> = OnceLock::new();
+
+struct BlockSlots {
+    file: File,
+    table: BlockTable,
+    free_indexes: Mutex<Vec<u32>>,
+}
+
+/// Dropping it releases the table locks of the session's detached block.
+pub struct SessionSlot {
+    slots: &'static BlockSlots,
+    pub slot: BlockSlot<'static>,
+}
+
+/// Returns the file of the table, for a postmaster. The first call creates it.
+pub fn open_table_file() -> Result<File> {
+    let slots = match SLOTS.get() {
+        Some(slots) => slots,
+        None => {
+            let file = BlockTable::create_file()?;
+            let slots = BlockSlots { table: BlockTable::map_file(&file)?, file, free_indexes: Mutex::default() };
+            SLOTS.get_or_init(|| slots)
+        }
+    };
+    Ok(slots.file.try_clone()?)
+}
+
+impl SessionSlot {
+    /// Returns `None` if the table is full.
+    pub fn assign(session_number: i32) -> Option<Self> {
+        let slots = SLOTS.get()?;
+        let mut free_indexes = slots.free_indexes.lock();
+        let slot = match free_indexes.iter().rposition(|&index| slots.table.get_slot(index).try_assign(session_number))
+        {
+            Some(position) => slots.table.get_slot(free_indexes.swap_remove(position)),
+            None => slots.table.add_slot().filter(|slot| slot.try_assign(session_number))?,
+        };
+        Some(Self { slots, slot })
+    }
+
+    pub fn get_catalog_event_count(&self) -> u64 {
+        self.slots.table.get_catalog_event_count()
+    }
+}
+
+impl Drop for SessionSlot {
+    fn drop(&mut self) {
+        self.slot.end_session();
+        self.slots.free_indexes.lock().push(self.slot.index);
+    }
+}

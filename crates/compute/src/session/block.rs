@@ -1,0 +1,150 @@
+//! Keeps a transaction block between its batches, validates their speculations, and ends it without a backend.
+//!
+//! **Invariant.** `state.block` has the effects of exactly the batches whose output the client gets. Its locks are released only
+//! after its commit is decided, and before the client learns of its end.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use metrics::Counter;
+use waterline_client::request::{CommitRequest, Reply, Request, expect_reply};
+use waterline_client::{Storage, Transaction};
+use waterline_ipc::dispatch::{Completion, DetachedBlock};
+use waterline_ipc::sessions::SessionCounter;
+use waterline_types::Result;
+
+use super::attempt::CommitFailure;
+use super::batch::Batch;
+use super::control::Command;
+use super::{End, PooledSession};
+use crate::frontend::wire::iter_messages;
+
+static DETACHED_BATCHES: LazyLock<Counter> =
+    LazyLock::new(|| metrics::counter!("waterline_compute_detached_batches_total"));
+
+fn get_request_number(block: Option<&DetachedBlock>) -> u32 {
+    block.and_then(|block| block.transaction.as_ref()).map_or(0, |transaction| transaction.request_number)
+}
+
+impl PooledSession {
+    /// Takes the state of the transaction from a valid `completion`.
+    pub(super) fn accept_transaction_state(&mut self, completion: &mut Completion) {
+        if let Some(begin) = completion.deferred_begin {
+            DETACHED_BATCHES.increment(1);
+            if self.state.deferred_begin.is_none_or(|previous| previous.start_time != begin.start_time) {
+                self.session.set_transaction_start_time(begin.start_time);
+            }
+        }
+        self.state.is_in_transaction = completion.is_in_transaction;
+        self.state.deferred_begin = completion.deferred_begin;
+        self.state.block = completion.block.take();
+    }
+
+    /// Executes the `request` of `Outcome::Unvalidated`. After a failure the block is as it was before the batch.
+    pub(super) async fn validate_statements(
+        &mut self,
+        request: Request,
+        completion: &mut Completion,
+    ) -> Result<(), CommitFailure> {
+        let validation =
+            async { expect_reply!(self.channel.execute(request).await?, Reply::Validated(lsn) => Ok(lsn)) };
+        let result = tokio::select! {
+            biased;
+            result = validation => result.map_err(CommitFailure::Storage),
+            cause = self.signals.wait_for_interruption(self.statement_deadline) => Err(CommitFailure::Interrupted(cause)),
+        };
+        self.channel.end_reads();
+        if let Ok(lsn) = result {
+            self.state.known_lsn = self.state.known_lsn.max(lsn);
+            self.accept_transaction_state(completion);
+        } else {
+            let last_number = get_request_number(completion.block.as_ref());
+            let release = match get_request_number(self.state.block.as_ref()) {
+                0 => Some(Request::Rollback),
+                number => (number < last_number).then(|| Request::Release(number + 1..=last_number)),
+            };
+            self.skip_request_numbers(last_number);
+            if let Some(release) = release {
+                // If this fails, the locks are held until the block ends, which is safe.
+                let _ = Box::pin(self.channel.execute(release)).await;
+            }
+        }
+        result.map(drop)
+    }
+
+    /// Must run after a discarded attempt, whose lock requests had numbers up to `last_number`.
+    pub(super) fn skip_request_numbers(&mut self, last_number: u32) {
+        if let Some(transaction) = self.state.block.as_mut().and_then(|block| block.transaction.as_mut()) {
+            transaction.request_number = transaction.request_number.max(last_number);
+        }
+    }
+
+    /// Returns the reply if `batch` only ends the block, and needs no backend for that.
+    pub(super) async fn try_end_block(&mut self, batch: &Batch) -> Result<Option<Bytes>, End> {
+        let was_aborted = self.state.has_failed_block();
+        let is_commit = match self.iter_batch_commands(batch).next() {
+            Some(Command::Commit) => !was_aborted,
+            Some(Command::Rollback) => false,
+            _ => return Ok(None),
+        };
+        // Only a backend can tell whether a catalog change affects the block.
+        let event_count = self.block_slot.as_ref().map(|slot| slot.get_catalog_event_count());
+        let needs_backend =
+            |block: &DetachedBlock| block.has_deferred_triggers || Some(block.catalog_event_count) != event_count;
+        if is_commit && self.state.block.as_ref().is_some_and(needs_backend) {
+            return Ok(None);
+        }
+        let block = self.state.block.take();
+        let Some(mut output) = self.try_answer_command(batch) else {
+            self.state.block = block;
+            return Ok(None);
+        };
+        self.state.timeouts = block.as_ref().map_or(self.state.timeouts, |block| block.session_timeouts);
+        let mut counter = if is_commit { SessionCounter::Commits } else { SessionCounter::Rollbacks };
+        match block {
+            None => {}
+            Some(block) if is_commit => {
+                if let Err(failure) = Box::pin(self.commit_block(block, batch)).await {
+                    let earlier_replies = iter_messages(&output).take_while(|message| message.tag != b'C');
+                    let valid_bytes = earlier_replies.map(|message| message.bytes.len()).sum();
+                    output = self.fail_batch(&output[..valid_bytes], &failure.into_response()?);
+                    counter = SessionCounter::Rollbacks;
+                }
+                self.release_block();
+            }
+            Some(_) => Box::pin(self.roll_back_block()).await,
+        }
+        self.session.increment_counter(counter);
+        Ok(Some(output))
+    }
+
+    async fn commit_block(&mut self, block: DetachedBlock, batch: &Batch) -> Result<(), CommitFailure> {
+        match self.build_commit_request(block).await {
+            Ok(Some(request)) => self.run_deferred_commit(request, batch).await,
+            Ok(None) => Ok(()),
+            Err(error) => {
+                Box::pin(self.roll_back_block()).await;
+                Err(CommitFailure::Storage(error))
+            }
+        }
+    }
+
+    async fn build_commit_request(&mut self, block: DetachedBlock) -> Result<Option<Box<CommitRequest>>> {
+        let Some(suspended) = block.transaction else { return Ok(None) };
+        let mut transaction = Transaction::new(&mut *self.channel);
+        transaction.resume(&suspended)?;
+        transaction.take_commit_request(block.schema_lsn).await
+    }
+
+    pub(super) async fn roll_back_block(&mut self) {
+        // The channel repeats a release that fails.
+        let _ = self.channel.execute(Request::Rollback).await;
+        self.release_block();
+    }
+
+    fn release_block(&mut self) {
+        self.state.timeouts = self.state.block.take().map_or(self.state.timeouts, |block| block.session_timeouts);
+        self.permit = None;
+        self.block_slot.iter().for_each(|owned| owned.slot.end_block());
+    }
+}
