@@ -43,4 +43,19 @@ five alternating runs, with the range:
 
 Five seeds of the generator found no difference in 2,130 offloaded statements and 50 errors; 760 others stayed local.
 
-A short `SELECT` pays one copy of its query tree when it is planned, and nothing when it is executed.
+A short `SELECT` pays one copy of its query tree when it is planned, and nothing when it is executed. Over 600 alternating plans, the medians with and without were 37 and 36 µs for a read by key,
+and 130 and 126 µs for a join. A shortcut that skipped the copy for reads by key was dropped for that reason.
+
+## Tried without a clear gain
+
+Report 3 is 70% of the sum, and its partitioned hash join is its largest operator. Raising DataFusion's `hash_join_single_partition_threshold` to an eighth of the memory
+pool builds one shared table instead. In three alternating rounds:
+
+| ms | Partitioned | Shared |
+|---|---|---|
+| Report 3 | 1,575, 1,287, 1,217 | 1,004, 1,782, 1,026 |
+| Its CPU on the query server | 2,835, 2,192, 2,735 | 1,848, 2,440, 2,188 |
+| The same tables joined on sparse keys | 354, 399, 319 | 400, 553, 419 |
+
+It was not kept: the gain is within the noise, and sparse keys lose, probably because one thread builds the table. It needs the range of the keys in the scan's
+statistics, so that only dense keys take it, and an idle machine.
