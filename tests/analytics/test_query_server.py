@@ -221,6 +221,8 @@ def test_cold_partitions_are_opened_in_parallel(cluster: Cluster) -> None:
     cluster.query(f"CREATE TABLE parts (id int) PARTITION BY LIST (id); {'; '.join(partitions)}")
     cluster.query("INSERT INTO parts SELECT generate_series(0, 19)")
     cluster.tier(evict=True)
+    # The first statement after DDL reads system tables, whose files the rule would match too.
+    cluster.query("SELECT 1", "query-server")
     rule = {"action": "hang", "key_contains": ".parquet", "methods": ["GET"], "count": 15}
     cluster.set_object_store_faults({"rules": [rule]})
     try:
