@@ -161,6 +161,17 @@ def test_own_write_to_a_partition(cluster: Cluster, connection: Connection) -> N
         assert fetch_offloaded(cluster, connection, "SELECT sum(id) FROM events WHERE id BETWEEN 0 AND 9") == [(1,)]
 
 
+def test_past_read_omits_a_later_partition(cluster: Cluster, connection: Connection) -> None:
+    connection.execute("""
+        CREATE TABLE visits (id int) PARTITION BY LIST (id);
+        CREATE TABLE visits_1 PARTITION OF visits FOR VALUES IN (1); INSERT INTO visits VALUES (1)""")
+    connection.execute(f"SET waterline.read_lsn = {cluster.get_current_lsn()}")
+    cluster.query("INSERT INTO visits VALUES (1)")
+    assert fetch_offloaded(cluster, connection, "SELECT sum(id) FROM visits") == [(1,)]
+    cluster.query("CREATE TABLE visits_2 PARTITION OF visits FOR VALUES IN (2); INSERT INTO visits VALUES (2)")
+    assert connection.execute("SELECT sum(id) FROM visits").fetchall() == [(1,)]
+
+
 def test_isolation_levels(cluster: Cluster, connection: Connection) -> None:
     def check_repeatable_read() -> bool:
         with connection.transaction():

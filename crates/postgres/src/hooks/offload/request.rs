@@ -16,6 +16,8 @@ use crate::pg::ffi;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::{self, parallel, snapshot};
 
+const SCHEMA_CHANGE_REASON: &str = "the schema has changed since the snapshot";
+
 unsafe fn is_partitioned(table: Relation) -> bool {
     (*(*table).rd_rel).relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE
 }
@@ -66,6 +68,8 @@ pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) ->
     let requirements = [
         (super::IS_ENABLED.get(), "waterline.enable_offload is off"),
         (pg_sys::XactIsoLevel < pg_sys::XACT_SERIALIZABLE as i32, "the transaction is SERIALIZABLE"),
+        // This precedes `resolve_tables`, which fails for a partition that did not exist then and that the plan omits.
+        (relation::get_past_lsn().is_none(), SCHEMA_CHANGE_REASON),
         (!parallel::is_worker(), "the statement runs in a parallel worker"),
         (pg_sys::GetDatabaseEncoding() == pg_sys::pg_enc::PG_UTF8 as i32, "the database encoding is not UTF8"),
         (!time_zone.eq_ignore_ascii_case("localtime"), "the time zone depends on the machine"),
@@ -77,7 +81,7 @@ pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) ->
     prepare_side_effect(SideEffect::Permanent);
     let (tables, lsn) = resolve_tables(&*node.state)?;
     if lsn < ddl::get_schema_lsn() {
-        return Err("the schema has changed since the snapshot".to_owned());
+        return Err(SCHEMA_CHANGE_REASON.to_owned());
     }
     let literals = parameters::evaluate_parameters(query.parameters, node)?;
     let get_type_oid =
