@@ -49,6 +49,9 @@ store latency. 163 MB passed through the log. One run of a development build, at
 At 59 ms for each MB, 32 idle cores would reach at most 540 MB/s. The target of 400 MB/s is not measured. The log compresses the blocks a second time, and
 page servers with more than 3/8 of the shards receive them unfiltered.
 
+With the separate queues and limits, one run of `python -m bench.failover transcoder-backlog` on the same busy machine refused no order, kept 102% of the throughput,
+and refused 10 of 75 bulk inserts. No bulk job ran in it.
+
 A short transaction pays for one size comparison, a few look-ups in empty maps, and one byte in its submission.
 
 ## Not built

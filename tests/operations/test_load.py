@@ -22,6 +22,7 @@ from harness.bulk import (
     count_file_transfers,
     count_staged_bytes,
     count_table_objects,
+    sum_metric,
 )
 
 SMALL_TASKS = "--task-size=1KiB"
@@ -158,6 +159,30 @@ def test_table_with_a_foreign_key_is_refused(load_cluster, tmp_path):
     (tmp_path / "rows.csv").write_text("1\n")
     with pytest.raises(CommandError, match="has the constraint children_id_fkey"):
         load_cluster.run_command("load", "children", tmp_path / "rows.csv")
+
+
+def test_key_reservation_from_before_the_load_inserts_no_duplicate(load_cluster, tmp_path):
+    load_cluster.query("CREATE TABLE tickets (id bigserial PRIMARY KEY); ALTER SEQUENCE tickets_id_seq CACHE 10000")
+    metric = 'waterline_client_fast_paths_total{path="reserved_insert_commit"}'
+    old_count = sum_metric(load_cluster, "compute", metric)
+    with load_cluster.connect_postgres() as connection:
+
+        def insert_ticket() -> int:
+            [(ticket_id,)] = connection.execute("INSERT INTO tickets DEFAULT VALUES RETURNING id", prepare=True)
+            return int(ticket_id)
+
+        def has_reserved_keys() -> bool:
+            for _ in range(100):
+                insert_ticket()
+            return sum_metric(load_cluster, "compute", metric) > old_count
+
+        wait_until(has_reserved_keys, "an insert under a key reservation")
+        last_id = insert_ticket()
+        load_cluster.query("DELETE FROM tickets")
+        (tmp_path / "rows.csv").write_text("".join(f"{key}\n" for key in range(last_id + 500_000)))
+        load_cluster.run_command("load", "tickets", tmp_path / "rows.csv")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            insert_ticket()
 
 
 def kill_load_before_commit(cluster: Cluster, table: str, file_count: int, *arguments: object) -> None:

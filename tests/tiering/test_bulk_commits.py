@@ -17,6 +17,7 @@ from harness.bulk import (
     count_table_objects,
     list_file_lsns,
 )
+from harness.offload import disable_offload
 
 # The incompressible notes of these rows take 1.5 times the budget of the log.
 ROW_COUNT = 100_000
@@ -44,7 +45,9 @@ def insert_as_files(cluster: Cluster, table: str, row_count: int) -> None:
 
 @pytest.fixture(scope="module")
 def small_cluster(start_shared_cluster) -> Cluster:
-    return start_shared_cluster(SMALL_LOG | {"settings.resident_tables": ["resident"]}, log_nodes=1, page_servers=2)
+    cluster = start_shared_cluster(SMALL_LOG | {"settings.resident_tables": ["resident"]}, log_nodes=1, page_servers=2)
+    disable_offload(cluster)
+    return cluster
 
 
 def test_load_index_build_and_rewrite_exceed_the_log_budget(small_cluster):

@@ -109,6 +109,8 @@ impl History {
                 _ => {}
             }
         }
+        // The remaining attempts lose to the finished ones, and so are aborted.
+        attempts.into_iter().flatten().for_each(|record| _ = self.submit_record(record));
         job
     }
 
