@@ -80,6 +80,23 @@ fn every_hit_has_the_columns_at_the_requested_position() {
     assert!(hit_count > 10_000, "only {hit_count} reads hit the cache");
 }
 
+#[test]
+fn rows_stay_cached_exactly_while_they_are_read() {
+    const HOT_KEY_COUNT: u32 = 100;
+    let writer = RowCacheWriter::create(1 << 20).unwrap();
+    let insert_row = |key: u32| writer.insert_read(TABLE, &key.to_be_bytes(), Lsn(1), &[key as u8; 1000], Lsn(1));
+    let read_row = |key: u32| Some(writer.cache.get_newest_version(TABLE, &key.to_be_bytes(), ColumnMask::ALL)?.0.row);
+    (0..HOT_KEY_COUNT).for_each(insert_row);
+    for key in HOT_KEY_COUNT..10_000 {
+        insert_row(key);
+        for hot_key in (0..8).map(|index| (8 * key + index) % HOT_KEY_COUNT) {
+            assert_eq!(read_row(hot_key).as_deref(), Some(&[hot_key as u8; 1000][..]), "after key {key}");
+        }
+    }
+    (10_000..12_000).for_each(insert_row);
+    assert_eq!((0..HOT_KEY_COUNT).filter_map(read_row).count(), 0);
+}
+
 struct StopOnDrop<'a>(&'a AtomicBool);
 
 impl Drop for StopOnDrop<'_> {
