@@ -58,3 +58,13 @@ The regression scripts of 18.6 ran in their parallel groups, under one `applicat
 specifications. `regress.so` was absent, and two specifications exceeded 200 s with both settings. The outputs differed only in `ctid` values, file paths and
 the order of rows without ORDER BY, which once chose another row for an error. Two deadlock specifications differed under a step timeout of 8 s, and were
 identical in three runs with 60 s.
+
+## The port
+
+The loops were ported without `enable_backend_affinity`, which [core binding](core-binding.md) replaces. That entry has the port's rates.
+
+- **Idle CPU time.** A loop no longer polls after a sleep of over 5 ms. On a loaded machine an idle loop takes 0.07 to 0.3% of a core, and the storage thread, with the
+  heartbeats and probes, 1.6%. That is 3.1% for 11 loops, against 1.4% for cd63ffc's runtime, so the goal of 1% for the whole gateway is missed.
+- **Waiters.** With 1,024 clients the function form ran at 51,000 a second, against 68,600 with 512. A batch waited 14 ms for a backend, and only 65% of them went through a
+  backend's queue, against 93%. By the code, a new queue was offered to waiters on any loop, which arrived after it had closed. Now only those of its own loop get it.
+  That change was not timed on an idle machine.
