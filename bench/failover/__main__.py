@@ -138,7 +138,7 @@ def main() -> int:
     faults = build_faults()
     options = parse_options(faults)
     if options.list:
-        print("\n".join(f"{name:28}{fault.description}" for name, fault in faults.items()))
+        print("\n".join(f"{name:30}{fault.description}" for name, fault in faults.items()))
         return 0
     multiprocessing.set_start_method("fork")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

@@ -78,6 +78,11 @@ def build_faults() -> dict[str, Fault]:
             "log-1 is down while log-2 restarts with its disk",
             partial(restart_with_node_down, down_node="log-1", restarted_nodes=("log-2",)),
         ),
+        "log-down-and-restart-standby": Fault(
+            "the same with a standby, and the restart comes 15 s after the loss",
+            partial(restart_with_node_down, down_node="log-1", restarted_nodes=("log-2",), delay_seconds=15),
+            has_standby=True,
+        ),
         "lose-both-replicas": Fault(
             "two page servers are killed and lose their disks",
             partial(kill_nodes, nodes=page_servers[:2], erased_nodes=page_servers[:2]),

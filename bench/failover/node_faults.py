@@ -83,9 +83,11 @@ def delay_syncs(run: Run, nodes: tuple[str, ...]) -> None:
         path.unlink()
 
 
-def restart_with_node_down(run: Run, down_node: str, restarted_nodes: tuple[str, ...]) -> None:
+def restart_with_node_down(
+    run: Run, down_node: str, restarted_nodes: tuple[str, ...], delay_seconds: float = 1
+) -> None:
     run.cluster.kill_node(down_node)
-    time.sleep(1)
+    time.sleep(delay_seconds)
     run.cluster.kill_node(*restarted_nodes)
     run.cluster.start_nodes(*restarted_nodes)
     run.hold_fault()

@@ -52,3 +52,4 @@ class Fault:
     settings: tuple[str, ...] = ()
     prepare: Callable[[Run], None] | None = None
     needs_sync_delay: bool = False
+    has_standby: bool = False

@@ -42,12 +42,16 @@ def start_cluster(run: Run, fault: Fault, stack: contextlib.ExitStack) -> None:
     settings = [f"{node}.zone=zone-{index}" for index in range(ZONE_COUNT) for node in list_zone_nodes(index)]
     settings += [f"{role}.memory_budget=512MiB" for role in (*ZONE_ROLES, "query")]
     settings += ['settings.resident_tables=["customers", "products"]', *fault.settings, *options.set]
+    if fault.has_standby:
+        settings.append(f"log-{ZONE_COUNT}.name=standby-0")
     cluster.run_command(
         "local create",
         "--base-port",
         options.base_port,
         "--computes",
         ZONE_COUNT,
+        "--log-nodes",
+        ZONE_COUNT + fault.has_standby,
         "--transcoders",
         ZONE_COUNT,
         "--metadata-services",

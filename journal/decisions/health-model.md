@@ -38,10 +38,22 @@ Cost, counted: each client sends about 8 probes a second to each log node, and 8
 | How do locks leave a slow server? | At once: a false verdict would fail transactions. | By draining. A row that is always locked then stays for 10 s. |
 | How often are probes sent? | Every 250 ms: after a reply they lock to the phase of a node that stalls with that period. | At five intervals in turn. |
 
+## After lock recovery
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How do locks leave a slow server now? | Always at once: a bulk transaction can itself make a server slow, and is too large to [recover](lock-recovery.md). | At once, unless the server has escalated locks. The simulator's limit for this move fell from 13 s to 3 s. |
+| How does a throttled leader time its own fault? | By the observers' clocks alone: the reports that queue during one long stall would depose it. | By their clocks, and at least 240 ms of its own ticks. |
+| Who decides that a compute node alone is cut off? | The node itself: it cannot tell that from an owner without a successor, when every node would refuse logins. | The leader, which has all reports. |
+| Does a standby receive the log in advance? | Yes: half as much replication traffic again, for a rare event. | No. It copies the retained log when it is needed. |
+| How does a new leader continue a replacement? | A record of it. A target size from the configuration, which changes when a dead node is deleted. | An even membership removes its dead member, and an odd one adds a standby. |
+
+The gain in degraded seconds is not measured. At a load average of 100 to 170 on 32 cores, the benchmark counted 13.5 of 13.5 s as degraded without any fault. Its runs
+with a paused, slow or throttled page server had no error, and `kill-zone` had only 64 lost connections, as many as the killed node had.
+
 ## Open
 
-- A throttled leader counts only the ticks that it runs, so its verdict on itself is late. Observers could report the age of their finding instead.
+- After the loss of a zone, the new lock owners wait for the fence of the dead compute node, about 0.9 s after the election. A probe of its port could shorten that.
 - Saturation is measured over 2 s and a verdict takes 1 s, so the start of an uneven overload can cause one move. Ten minutes of overload were not run.
 - Probations end with the leader's term. A hand-over can move shards to an unreachable server.
 - Only clients observe. Log nodes could send the same report, which would cover a leader that is slow only toward its followers.
-- A compute node that alone cannot reach a server should stop accepting sessions. The reply to its report could tell it that the others do reach it.

@@ -120,6 +120,7 @@ impl Host {
             blocking_sessions,
             is_repetition: false,
             is_saturated: false,
+            has_escalated_locks: false,
         };
         self.call_log(|_| Request::NodeHeartbeat(heartbeat.clone())).await.expect("a heartbeat is never rejected");
         self.sleep_ms(HEARTBEAT_INTERVAL_MS).await;

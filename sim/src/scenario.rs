@@ -60,6 +60,8 @@ pub enum Scenario {
     LockRecovery,
     /// Before the random faults, clients return from a pause together with a leader that was deposed during it.
     DeposedLeader,
+    /// The log has a standby. Before the random faults, a member dies and another restarts 15 s later.
+    Standby,
 }
 
 /// Equal for equal seeds.
@@ -79,8 +81,11 @@ pub struct Failure {
 
 pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<PlantedFault>) -> Result<Report, Failure> {
     // The log nodes that exist, and those that are members at the start.
-    let (log_count, member_count) =
-        if scenario == Scenario::GrownLog { (3, 1) } else { [(3, 3), (5, 5), (3, 3), (5, 3)][seed as usize % 4] };
+    let (log_count, member_count) = match scenario {
+        Scenario::GrownLog => (3, 1),
+        Scenario::Standby => (4, 3),
+        _ => [(3, 3), (5, 5), (3, 3), (5, 3)][seed as usize % 4],
+    };
     let page_server_count = if matches!(scenario, Scenario::LongOutage | Scenario::StalledRebalance) { 3 } else { 2 };
     let groups = [("log", log_count), ("pageserver", page_server_count), ("tiering", 2), ("client", 3)];
     let numbered_names =
@@ -90,7 +95,11 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
     let world = World::new(seed, &names, scenario, planted_fault, &pool);
     let disk_budgets: &[u64] = if matches!(
         scenario,
-        Scenario::HotRow | Scenario::DegradedLinks | Scenario::LockRecovery | Scenario::DeposedLeader
+        Scenario::HotRow
+            | Scenario::DegradedLinks
+            | Scenario::LockRecovery
+            | Scenario::DeposedLeader
+            | Scenario::Standby
     ) {
         &[4 << 20]
     } else {
@@ -135,6 +144,7 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
         Scenario::DegradedLinks => cluster.degrade_links().await,
         Scenario::LockRecovery => cluster.fail_lock_owners().await,
         Scenario::DeposedLeader => cluster.expose_deposed_leader().await,
+        Scenario::Standby => cluster.restart_after_loss_of_member().await,
         Scenario::GrownLog => cluster.roll_back_first_log_node().await,
     }
     cluster.start_machines("");

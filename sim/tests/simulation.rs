@@ -67,6 +67,13 @@ fn roles_leave_a_degraded_node_and_no_other() {
 }
 
 #[test]
+fn a_standby_replaces_a_dead_member() {
+    for seed in 0..3 {
+        run_simulation(seed, Scenario::Standby, None).unwrap();
+    }
+}
+
+#[test]
 fn a_grown_log_survives_an_old_disk_of_its_first_node() {
     for seed in 0..3 {
         assert!(run_simulation(seed, Scenario::GrownLog, None).unwrap().event_counts.contains_key("commits"));

@@ -54,3 +54,22 @@ def test_the_broken_link_of_one_compute_node_is_named_and_deposes_no_node(cluste
         wait_for_finding(cluster, "pageserver-0 is unreachable from compute-1.")
         commit_deposit(cluster, 0)
         assert not any("verdict=Unreachable" in cluster.read_log(name) for name in cluster.get_node_names("log"))
+
+
+def test_a_compute_node_that_alone_is_cut_off_refuses_sessions(cluster: Cluster) -> None:
+    def get_login_error() -> str:
+        try:
+            cluster.connect_postgres(1).close()
+        except psycopg.OperationalError as error:
+            return str(error)
+        return ""
+
+    with create_network(cluster) as network:
+        create_accounts(cluster)
+        network.set_blocked_links([("compute-1", "pageserver-0")])
+        wait_until(lambda: "cannot reach pageserver-0" in get_login_error(), "a refused login")
+        wait_until(lambda: "accepts no sessions" in str(cluster.get_node_status("compute-1")), "the node's problem")
+        commit_deposit(cluster, 0)
+        network.heal()
+        wait_until(lambda: not get_login_error(), "an accepted login")
+        commit_deposit(cluster, 1)

@@ -285,6 +285,7 @@ impl Node {
             ready_shards: ShardSet::EMPTY,
             blocking_sessions: Vec::new(),
             is_repetition: false,
+            has_escalated_locks: false,
             is_saturated: self.is_saturated.load(Ordering::Relaxed),
             untiered_bytes: 0,
             disk_budget_bytes: self.budget.store.disk_budget_bytes,
@@ -293,7 +294,8 @@ impl Node {
         let Some(server) = self.server.get() else { return heartbeat };
         let usage = server.store.get_usage(server.get_evictable_lsn());
         heartbeat.applied_lsn = server.get_applied_lsn();
-        heartbeat.blocking_sessions = server.update_locks(|locks| locks.list_blocking_sessions());
+        (heartbeat.blocking_sessions, heartbeat.has_escalated_locks) =
+            server.update_locks(|locks| (locks.list_blocking_sessions(), locks.has_escalated_locks()));
         heartbeat.untiered_bytes = usage.untiered_bytes;
         if is_flush_failing {
             // Memory is then the only space left, so its use is scaled to the disk budget.

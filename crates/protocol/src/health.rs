@@ -11,7 +11,9 @@ use crate::transport::{Call, Peer, Service};
 
 /// No lower latency makes a node slow, however fast the others are.
 pub const MIN_SLOW_LATENCY_MS: u32 = 40;
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// By then the locks would have left a node that is dead, or unreachable for most observers.
+pub const BROKEN_LINK_LATENCY_MS: u32 = 5000;
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// They vary, so that the probes of a node that stalls periodically do not all arrive in the same phase.
 const PROBE_INTERVALS_MS: [u64; SAMPLE_COUNT] = [70, 150, 110, 190, 130];
 const SAMPLE_COUNT: usize = 5;
@@ -25,8 +27,16 @@ pub type Latencies = Vec<(NodeName, u32)>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HealthReport {
     pub observer: NodeName,
+    /// The observer's monotonic clock. A leader that stalls counts too few ticks to time its own fault.
+    pub uptime_ms: u64,
     pub log_nodes: Latencies,
     pub page_servers: Latencies,
+}
+
+/// Returns the lock owners that `observer` has been unable to reach for several seconds, although most observers do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListBrokenLinks {
+    pub observer: NodeName,
 }
 
 /// Measures the round-trip time to one node.

@@ -6,7 +6,23 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use waterline_types::{Lsn, ProcessId};
 
-use crate::{ClusterConfig, NodeConfig};
+use crate::{ClusterConfig, NodeConfig, Role};
+
+const STANDBY_NAME_PREFIX: &str = "standby";
+
+impl NodeConfig {
+    /// A standby is no member of a new log, and replaces one that is dead.
+    pub fn is_standby(&self) -> bool {
+        self.role == Role::Log && self.name.starts_with(STANDBY_NAME_PREFIX)
+    }
+}
+
+impl ClusterConfig {
+    /// Returns the members of a new or restored log.
+    pub fn iter_initial_log_members(&self) -> impl Iterator<Item = &NodeConfig> {
+        self.iter_nodes(Role::Log).filter(|node| !node.is_standby())
+    }
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -19,6 +35,9 @@ pub struct NodeStatus {
     /// Set while the log does not serve the node. [`NodeContext::get_status`] merges it into the fields above.
     #[serde(skip)]
     pub log_problem: Option<String>,
+    /// Likewise, while a compute node cannot reach a lock owner that the others reach. It then refuses new sessions.
+    #[serde(skip)]
+    pub link_problem: Option<String>,
     /// What limits the cluster's rate at this node, while something does.
     pub bottleneck: Option<String>,
     /// The log leader only: a sentence for each running node that a client finds slow or cannot reach.
@@ -49,8 +68,8 @@ impl NodeContext {
 
     pub fn get_status(&self) -> NodeStatus {
         let mut status = self.status.lock().clone();
-        status.is_ready &= status.log_problem.is_none();
-        status.problem = status.problem.or(status.log_problem.take());
+        status.is_ready &= status.log_problem.is_none() && status.link_problem.is_none();
+        status.problem = status.problem.or(status.log_problem.take()).or(status.link_problem.take());
         status
     }
 

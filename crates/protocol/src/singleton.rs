@@ -48,6 +48,7 @@ pub async fn send_heartbeats(
             blocking_sessions: Vec::new(),
             is_repetition: false,
             is_saturated: false,
+            has_escalated_locks: false,
         };
         if let Ok(position) = log.call_leader_with_timeout(&heartbeat, HEARTBEAT_TIMEOUT).await {
             if position.layout_lsn > layout_lsn

@@ -5,10 +5,8 @@ use waterline_types::NodeName;
 use super::Cluster;
 
 const STARTUP_MS: u64 = 4000;
-/// The time in which a degraded leader or an unreachable page server must lose its role.
+/// The time in which a degraded leader or page server must lose its role.
 const FAILOVER_TIMEOUT_MS: u64 = 3000;
-/// A slow page server drains its shards, and a shard that is always locked moves after 10 s.
-const DRAIN_TIMEOUT_MS: u64 = FAILOVER_TIMEOUT_MS + 10_000;
 /// Covers a probation and a drain.
 const RETURN_TIMEOUT_MS: u64 = 25_000;
 const OBSERVATION_MS: u64 = 4000;
@@ -40,8 +38,8 @@ impl Cluster {
         self.require_stable_roles("equally slow nodes").await;
 
         self.inject_link_fault(fault, &clients, std::slice::from_ref(&page_server));
-        let timeout_ms = if fault == LinkFault::Delay { DRAIN_TIMEOUT_MS } else { FAILOVER_TIMEOUT_MS };
-        self.wait_until("moved locks", timeout_ms, |cluster| cluster.count_owned_shards(&page_server) == 0).await;
+        self.wait_until("moved locks", FAILOVER_TIMEOUT_MS, |cluster| cluster.count_owned_shards(&page_server) == 0)
+            .await;
         self.require_commits().await;
         self.require_stable_roles("a degraded page server without locks").await;
         self.wait_until("returned locks", RETURN_TIMEOUT_MS, is_balanced).await;
@@ -78,7 +76,7 @@ impl Cluster {
         self.operator.sleep_ms(1000).await;
     }
 
-    async fn require_commits(&self) {
+    pub(super) async fn require_commits(&self) {
         let count_commits = |cluster: &Self| cluster.world.model.borrow().get_event_count("commits");
         let expected_count = count_commits(self) + 10;
         self.wait_until("commits", FAILOVER_TIMEOUT_MS, |cluster| count_commits(cluster) >= expected_count).await;

@@ -49,6 +49,20 @@ impl Cluster {
         }
     }
 
+    /// A member dies, and another restarts 15 s later. Without a standby that would stop the log.
+    pub async fn restart_after_loss_of_member(&mut self) {
+        self.start_machines("");
+        self.operator.sleep_ms(3000).await;
+        let mut members = self.log_settings.initial_members.clone();
+        members.rotate_left(self.world.draw_number(0..3) as usize);
+        self.crash_machine(&members[0]);
+        self.operator.sleep_ms(15_000).await;
+        self.crash_machine(&members[1]);
+        self.start_machines(&members[1]);
+        self.operator.sleep_ms(1000).await;
+        self.require_commits().await;
+    }
+
     /// Cuts off every page server. The first to go is the first to return, and so was left without a successor.
     pub async fn cut_off_page_servers(&mut self) {
         self.start_machines("");
@@ -91,7 +105,7 @@ impl Cluster {
         self.operator.sleep_ms(2000).await;
         self.disks[&names[0]].take_backup();
         self.log_settings.initial_members.clone_from(&names);
-        self.log_processes[&names[0]].borrow_mut().node.set_configured_nodes(names.clone());
+        self.log_processes[&names[0]].borrow_mut().node.set_configured_nodes(names.clone(), false);
         self.start_machines("log");
         for name in std::mem::take(&mut self.optional_members) {
             let request = |_| Request::ChangeMembership(ChangeMembership::Add(name.clone()));

@@ -47,10 +47,10 @@ fn review_certificate(config: &ClusterConfig) -> Result<Vec<String>> {
 fn review_zones(config: &ClusterConfig) -> Vec<String> {
     let mut warnings = Vec::new();
     let mut log_node_counts = BTreeMap::<&str, usize>::new();
-    for node in config.iter_nodes(Role::Log).filter(|node| !node.zone.is_empty()) {
+    for node in config.iter_initial_log_members().filter(|node| !node.zone.is_empty()) {
         *log_node_counts.entry(&node.zone).or_default() += 1;
     }
-    let log_node_count = config.iter_nodes(Role::Log).count();
+    let log_node_count = config.iter_initial_log_members().count();
     for (zone, count) in log_node_counts.into_iter().filter(|(_, count)| 2 * count >= log_node_count) {
         warnings.push(format!("zone {zone:?} has {count} of {log_node_count} log nodes, so its loss stops all writes"));
     }

@@ -58,7 +58,7 @@ pub async fn restore_cluster(arguments: &RestoreArguments) -> Result<()> {
     );
     let config = arguments.target.load_config()?;
     let log_nodes: Vec<&NodeConfig> = match &arguments.log_nodes[..] {
-        [] => config.iter_nodes(Role::Log).collect(),
+        [] => config.iter_initial_log_members().collect(),
         names => names.iter().map(|name| config.require_node(name)).collect::<Result<_>>()?,
     };
     check_cluster_is_new(&config, &log_nodes).await?;
@@ -92,10 +92,10 @@ async fn check_cluster_is_new(config: &ClusterConfig, log_nodes: &[&NodeConfig])
     for (node, report) in nodes.iter().zip(reports) {
         ensure!(report.is_none(), "{} is running; stop every node before a restore", node.name);
     }
-    if let Some(node) = log_nodes.iter().find(|node| node.role != Role::Log) {
-        anyhow::bail!("--log-node {} is not a log node", node.name);
+    if let Some(node) = log_nodes.iter().find(|node| node.role != Role::Log || node.is_standby()) {
+        anyhow::bail!("--log-node {} is not a log node, or is a standby", node.name);
     }
-    for node in nodes.iter().filter(|node| node.role != Role::Log).chain(log_nodes) {
+    for node in nodes.iter().filter(|node| node.role != Role::Log || node.is_standby()).chain(log_nodes) {
         ensure!(
             node.data_directory.read_dir().map_or(true, |mut entries| entries.next().is_none()),
             "the data directory {} of {} is not empty; a restore needs empty ones, and loses every commit that is only in the log",
@@ -109,7 +109,7 @@ async fn check_cluster_is_new(config: &ClusterConfig, log_nodes: &[&NodeConfig])
 /// Runs whose configurations name different log nodes would prepare two logs with one cluster id.
 async fn check_restored_members(config: &ClusterConfig, store: &dyn ObjectStore, manifest: &Manifest) -> Result<()> {
     let Some(cluster) = &manifest.cluster else { return Ok(()) };
-    let members: MemberNames = config.iter_nodes(Role::Log).map(|node| node.name.clone()).collect();
+    let members: MemberNames = config.iter_initial_log_members().map(|node| node.name.clone()).collect();
     ensure!(
         load_registry(store, cluster.id).await?.is_none_or(|registry| registry.plan.memberships == [members]),
         "another run has restored this bucket for other log nodes. Use its configuration, or run this command again \
@@ -130,7 +130,7 @@ async fn list_prepared_nodes<'a>(
     config: &'a ClusterConfig,
 ) -> Result<Vec<&'a NodeName>> {
     let mut names = Vec::new();
-    for node in config.iter_nodes(Role::Log) {
+    for node in config.iter_initial_log_members() {
         match store.head(&get_marker_path(manifest, node)).await {
             Err(object_store::Error::NotFound { .. }) => {}
             result => names.push(result.map(|_| &node.name)?),
@@ -163,7 +163,7 @@ async fn prepare_bucket(
 ) -> Result<Arc<Manifest>> {
     let latest = ManifestReader::new(store.clone()).load_latest().await?;
     let prepared_nodes = list_prepared_nodes(store, &latest, config).await?;
-    let members: MemberNames = config.iter_nodes(Role::Log).map(|node| node.name.clone()).collect();
+    let members: MemberNames = config.iter_initial_log_members().map(|node| node.name.clone()).collect();
     let Some(path) = &arguments.from else {
         // A run for some of the nodes joins the others, also if it repeats one.
         if prepared_nodes.len().min(log_nodes.len()) < members.len()

@@ -50,6 +50,11 @@ impl Frontend {
             let message = "the password cannot be verified because the compute node cannot reach the log";
             return Err(ErrorResponse::fatal("57P03", message).into());
         }
+        if let Some(service) = self.service.get()
+            && let Some(problem) = service.client.describe_broken_links().await
+        {
+            return Err(ErrorResponse::fatal("57P03", problem).into());
+        }
         self.fetch_catalog(&self.catalog, schema_lsn).await
     }
 

@@ -42,6 +42,8 @@ pub(super) struct Peer {
     pub is_disk_full: bool,
     pub free_bytes: u64,
     pub ticks_since_message: u64,
+    /// On the leader: for how long in this term the peer has been an unreachable member.
+    pub unreachable_ticks: u64,
     /// On the leader: the commit index that a joining node must reach, and the ticks since it was current.
     pub joining_target: Option<(u64, u64)>,
     /// On the leader: whether the acknowledgements of `incarnation` count.
@@ -71,6 +73,7 @@ impl Consensus {
                 is_disk_full: false,
                 free_bytes: u64::MAX,
                 ticks_since_message: u64::MAX,
+                unreachable_ticks: 0,
                 joining_target: None,
                 is_counted: false,
                 acknowledged_read_round: 0,

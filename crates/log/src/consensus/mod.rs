@@ -18,6 +18,7 @@ mod message;
 mod output;
 mod receive;
 mod registration;
+mod standby;
 mod status;
 
 use std::collections::VecDeque;
@@ -110,7 +111,7 @@ pub struct ConsensusOptions {
     pub name: NodeName,
     /// Also seeds the election timeouts.
     pub incarnation: Incarnation,
-    /// The log nodes of the configuration. They are the members of a new cluster, and the log overrides them.
+    /// The log nodes of the configuration, except standbys. They are the members of a new cluster, and the log overrides them.
     pub initial_members: Vec<NodeName>,
     pub cache_bytes: usize,
 }
@@ -139,6 +140,7 @@ pub struct Consensus {
     membership: Membership,
     /// A unanimous election needs these too, members or not.
     configured_nodes: Vec<NodeName>,
+    has_standby: bool,
     peers: Vec<Peer>,
     /// The last entry that was handed to the caller as committed.
     applied_index: u64,
@@ -207,6 +209,7 @@ impl Consensus {
             raft,
             membership,
             configured_nodes: options.initial_members,
+            has_standby: false,
             peers: Vec::new(),
             applied_index: 0,
             last_membership_index: 0,
@@ -246,6 +249,7 @@ impl Consensus {
         let awaited_commit =
             self.awaited_commit.filter(|&(index, _)| index > self.raft.raft_log.committed && !self.is_leader());
         self.awaited_commit = awaited_commit.map(|(index, tick_count)| (index, tick_count + 1));
+        self.count_unreachable_ticks();
         if !self.is_leader() {
             return self.tick_election();
         }
@@ -254,6 +258,7 @@ impl Consensus {
         self.collect_raft_output();
         self.prune_plan();
         self.propose_confirmations();
+        self.replace_dead_member();
         if self.is_leader() && (self.is_disk_full || self.is_disk_stalled()) {
             // Without a healthy follower, this node remains the best leader.
             let _ = self.transfer_leadership();
@@ -340,10 +345,6 @@ impl Consensus {
 
     pub fn set_campaign_permission(&mut self, is_permitted: bool) {
         self.is_campaign_permitted = is_permitted;
-    }
-
-    pub fn set_configured_nodes(&mut self, names: Vec<NodeName>) {
-        self.configured_nodes = names;
     }
 
     pub fn set_disk_space(&mut self, is_disk_full: bool, free_bytes: u64) {

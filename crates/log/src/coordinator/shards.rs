@@ -1,8 +1,8 @@
 //! Moves the layout toward the ideal placement, one safe step at a time.
 //!
 //! A new replica is added beside the old ones, and those are dropped only when it reports the shard as ready. A
-//! working lock owner is replaced only after it has drained the shard, unless clients cannot reach it to end their
-//! transactions.
+//! working lock owner is replaced only after it has drained the shard, unless it is degraded. Its successor
+//! then recovers the locks.
 //!
 //! **Invariant.** The owner is one of the replicas, however long it is silent. A server drops the locks of a shard that
 //! it loses, and only a change of owner ends their epoch.
@@ -19,7 +19,7 @@ use crate::node::EXPIRY_PERIOD_TICKS;
 
 /// The silence after which a page server's shards are copied elsewhere. A restart takes less.
 const REPLACEMENT_TICKS: u64 = 30_000 / TICK_MS;
-/// How long a planned move waits for a shard to have no locks. Then their transactions fail.
+/// How long a planned move waits for a shard to have no locks. Then the successor recovers them.
 const MAX_DRAIN_TICKS: u64 = 10_000 / TICK_MS;
 /// How long a new leader keeps a shard that has never had an owner for its preferred server, which is still starting.
 const FIRST_OWNER_TICKS: u64 = 10_000 / TICK_MS;
@@ -31,10 +31,9 @@ impl Coordinator {
         let (mut assignments, mut draining_shards) = (Vec::new(), ShardSet::EMPTY);
         for ((shard, placement), ideal) in ShardId::iter_all().zip(&layout.shards).zip(&self.ideal_replicas) {
             let mut owner = self.choose_owner(shard, placement, &ideal[0]);
-            let is_reachable = |owner: &ProcessId| self.health.get_verdict(&owner.node) != Condition::Unreachable;
             let is_planned_move = owner != placement.owner.as_ref()
                 && self.is_owner_working(shard, placement)
-                && placement.owner.as_ref().is_some_and(is_reachable);
+                && placement.owner.as_ref().is_some_and(|owner| self.needs_drain(owner));
             if is_planned_move && !(is_drain_overdue && layout.draining_shards.contains(shard)) {
                 draining_shards.insert(shard);
                 owner = placement.owner.as_ref();
@@ -146,7 +145,7 @@ impl Coordinator {
         successor.map(|record| &record.heartbeat.process).or(placement.owner.as_ref())
     }
 
-    /// Whether transactions may hold locks that a change of owner would void.
+    /// Whether transactions may hold locks at the owner.
     fn is_owner_working(&self, shard: ShardId, placement: &ShardPlacement) -> bool {
         placement.owner.as_ref().is_some_and(|owner| {
             let is_ready = |NodeRecord { heartbeat, replay, .. }: &NodeRecord| {
@@ -154,6 +153,15 @@ impl Coordinator {
             };
             self.is_responsive(&owner.node) && self.nodes.get(&owner.node).is_none_or(is_ready)
         })
+    }
+
+    /// A degraded owner would delay every transaction during a drain, and clients cannot end those of an unreachable one.
+    fn needs_drain(&self, owner: &ProcessId) -> bool {
+        match self.health.get_verdict(&owner.node) {
+            Condition::Healthy => true,
+            Condition::Slow => self.get_record(owner).is_some_and(|record| record.heartbeat.has_escalated_locks),
+            Condition::Unreachable => false,
+        }
     }
 
     fn is_stalled(&self, process: &ProcessId) -> bool {

@@ -78,6 +78,7 @@ impl Fixture {
                     blocking_sessions: self.blocking_sessions.clone(),
                     is_repetition: false,
                     is_saturated: false,
+                    has_escalated_locks: false,
                 });
             }
             self.coordinator.record_committed_lsn(self.state.lsn);

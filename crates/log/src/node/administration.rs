@@ -33,6 +33,9 @@ impl<S, R> LogNode<S, R> {
     /// Returns what keeps this node, or the log that it leads, from working normally.
     pub fn describe_problem(&self) -> Option<String> {
         let name = self.consensus.get_name();
+        if self.consensus.is_standby() {
+            return None;
+        }
         if self.consensus.is_known_non_member() {
             return Some(format!("{name} is not a member of the log; add it with `waterline log add`, or stop it"));
         }
@@ -61,7 +64,7 @@ impl<S, R> LogNode<S, R> {
             format!(
                 "writes wait: this node cannot prove that its list of members is current; start or reconnect \
                  {non_member_list}. Only a node that was never added to the log, or that `waterline log remove` has \
-                 removed, may be deleted from the configuration instead"
+                 removed or a standby has replaced, may be deleted from the configuration instead"
             )
         } else if unreachable_names.is_empty() || confirmed_count >= majority {
             "electing a leader".to_owned()
@@ -154,8 +157,8 @@ impl<S, R> LogNode<S, R> {
         self.consensus.confirm_plan(recorded_plan);
     }
 
-    pub fn set_configured_nodes(&mut self, log_nodes: Vec<NodeName>) {
-        self.consensus.set_configured_nodes(log_nodes);
+    pub fn set_configured_nodes(&mut self, log_nodes: Vec<NodeName>, has_standby: bool) {
+        self.consensus.set_configured_nodes(log_nodes, has_standby);
     }
 
     pub fn set_coordinator_options(&mut self, options: CoordinatorOptions) {

@@ -1,7 +1,7 @@
 //! Passes clients' health reports to the policy, and applies its verdict on the leader itself.
 
 use waterline_protocol::health::HealthReport;
-use waterline_types::NodeName;
+use waterline_types::{NodeName, Result};
 
 use super::{Leadership, LogNode};
 use crate::consensus::TICK_MS;
@@ -28,6 +28,14 @@ impl<S, R> LogNode<S, R> {
             Some(leadership) => leadership.coordinator.health.record_report(&report),
             None => self.consensus.relay_health_report(report),
         }
+    }
+
+    /// Returns the lock owners that only a minority of the observers, among them `observer`, cannot reach.
+    pub fn list_broken_links(&mut self, observer: &NodeName) -> Result<Vec<NodeName>> {
+        let mut nodes = self.get_leadership()?.coordinator.health.list_broken_links(observer);
+        let iter_owners = || self.state.layout.shards.iter().flat_map(|placement| &placement.owner);
+        nodes.retain(|node| iter_owners().any(|owner| owner.node == *node));
+        Ok(nodes)
     }
 
     /// Reports whether the node's threads are fully used.

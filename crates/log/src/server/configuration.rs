@@ -22,7 +22,7 @@ pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> N
         consensus: ConsensusOptions {
             name: node.name.clone(),
             incarnation: rand::random_range(1..=u64::MAX),
-            initial_members: config.iter_nodes(Role::Log).map(|node| node.name.clone()).collect(),
+            initial_members: config.iter_initial_log_members().map(|node| node.name.clone()).collect(),
             cache_bytes: (node.memory_budget.as_u64() / 8).min(MAX_CACHE_BYTES) as usize,
         },
         disk_budget: DiskBudget(disk_budget.as_u64()),

@@ -155,6 +155,10 @@ impl<T> LockTable<T> {
         self.iter_range_conflicts(id, row).next().map_or(Ok(()), |holder| Err(Conflict::Range { holder }))
     }
 
+    pub fn has_escalated_locks(&self) -> bool {
+        self.range_locks.values().flatten().any(|lock| lock.is_escalated)
+    }
+
     /// Enforces `RECOVERY_TIMEOUT`. `elapsed` is the time since the last call.
     pub fn expire_recoveries(&mut self, elapsed: Duration) {
         if self.recoveries.blocked_shards.is_empty() {

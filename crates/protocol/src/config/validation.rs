@@ -147,6 +147,8 @@ fn check_node(config: &ClusterConfig, node: &NodeConfig, earlier_nodes: &[NodeCo
         "catalog_address",
         format!("{catalog_message} metadata nodes"),
     )?;
+    let has_member = config.iter_initial_log_members().next().is_some();
+    require(!node.is_standby() || has_member, "name", "makes the node a standby, and so is every log node")?;
     for (key, budget) in [("disk_budget", node.disk_budget), ("memory_budget", node.memory_budget)] {
         require(budget >= MIN_BUDGET, key, format!("{budget} is below {MIN_BUDGET}; write a size such as \"16GiB\""))?;
     }

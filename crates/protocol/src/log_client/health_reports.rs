@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use waterline_types::NodeName;
+use waterline_types::{NodeName, Result};
 
 use super::LogClient;
-use crate::health::{HealthReport, Latencies, LatencyProbe};
+use crate::health::{HealthReport, Latencies, LatencyProbe, ListBrokenLinks, PROBE_TIMEOUT};
 
 /// How often the directory is checked for added log nodes.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,8 +23,10 @@ impl LogClient {
         list_page_server_latencies: impl Fn() -> Latencies,
     ) {
         let probes: Mutex<Vec<(NodeName, Arc<LatencyProbe>)>> = Mutex::default();
+        let start_time = tokio::time::Instant::now();
         let build_report = || HealthReport {
             observer: observer.clone(),
+            uptime_ms: start_time.elapsed().as_millis() as u64,
             page_servers: list_page_server_latencies(),
             log_nodes: probes.lock().iter().map(|(name, probe)| (name.clone(), probe.get_latency_ms())).collect(),
         };
@@ -37,6 +39,14 @@ impl LogClient {
             }
             _ = tokio::time::timeout(DISCOVERY_INTERVAL, probe_loops.next()).await;
         }
+    }
+
+    /// Returns why the compute node `observer` should accept no sessions, if it alone cannot reach a lock owner.
+    pub async fn describe_broken_links(&self, observer: NodeName) -> Result<Option<String>> {
+        let owners = self.call_leader_with_timeout(&ListBrokenLinks { observer }, PROBE_TIMEOUT).await?.join(", ");
+        Ok((!owners.is_empty()).then(|| {
+            format!("the compute node accepts no sessions: it cannot reach {owners}, although other nodes do")
+        }))
     }
 
     async fn probe_node(

@@ -73,7 +73,10 @@ pub fn start_log_node(
             max_open_intent_bytes: settings.disk_budget.0 / 4,
         },
     };
-    let node = LogNode::new(options, disk.recover_log(), disk.clone());
+    let mut node = LogNode::new(options, disk.recover_log(), disk.clone());
+    if host.world.scenario == Scenario::Standby {
+        node.set_configured_nodes(host.world.list_machines("log"), true);
+    }
     let (disk_budget, max_sync_ms) = (settings.disk_budget, settings.max_sync_ms);
     let feed = Feed::new(disk.clone(), settings.cache_bytes);
     feed.set_availability(true, true);
@@ -151,6 +154,12 @@ fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
 impl LogProcess {
     fn tick(&mut self) {
         self.node.tick(Lsn::MAX);
+        // That scenario has no member registry.
+        if self.host.world.scenario == Scenario::Standby
+            && let Some(plan) = self.node.get_consensus().get_unrecorded_plan().cloned()
+        {
+            self.node.confirm_plan(&plan);
+        }
         let (log_bytes, budget) = (self.node.get_log_bytes(), self.disk_budget.0);
         assert!(
             log_bytes <= budget || !self.node.get_consensus().is_leader(),

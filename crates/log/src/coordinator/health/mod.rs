@@ -20,6 +20,8 @@ use self::observations::Observations;
 use crate::consensus::TICK_MS;
 
 const CONFIRMATION_TICKS: u64 = 1000 / TICK_MS;
+/// Suffices if the observers' own clocks show the full period. The reports that follow a single stall arrive sooner.
+const MIN_CONFIRMATION_TICKS: u64 = 240 / TICK_MS;
 /// Every client that reaches a new leader has reported by then.
 const FIRST_REPORT_TICKS: u64 = 300 / TICK_MS;
 /// The probation of a node doubles with each relapse, up to the maximum.
@@ -40,6 +42,8 @@ pub(crate) enum Activity {
 struct NodeHealth {
     /// Since this tick the observers have agreed that the node is not healthy.
     suspicion_start_tick: Option<u64>,
+    /// The observers' time before that tick, in which load or a stall explained the latency.
+    degraded_ms_at_suspicion: u64,
     verdict: Condition,
     probation_ticks: u64,
     probation_end_tick: u64,
@@ -75,8 +79,13 @@ impl HealthPolicy {
         let (tick, health) = (self.tick_count, self.nodes.entry(node.clone()).or_default());
         health.suspicion_start_tick =
             (condition != Condition::Healthy).then(|| health.suspicion_start_tick.unwrap_or(tick));
-        let is_confirmed =
-            health.suspicion_start_tick.is_some_and(|start_tick| tick - start_tick >= CONFIRMATION_TICKS);
+        let degraded_ms = self.observations.get_agreed_degraded_ms(node);
+        if health.suspicion_start_tick == Some(tick) {
+            health.degraded_ms_at_suspicion = degraded_ms;
+        }
+        let is_long_observed = degraded_ms >= health.degraded_ms_at_suspicion + CONFIRMATION_TICKS * TICK_MS;
+        let required_ticks = if is_long_observed { MIN_CONFIRMATION_TICKS } else { CONFIRMATION_TICKS };
+        let is_confirmed = health.suspicion_start_tick.is_some_and(|start_tick| tick - start_tick >= required_ticks);
         let verdict = if is_confirmed && !is_deferred { condition } else { Condition::Healthy };
         if std::mem::replace(&mut health.verdict, verdict) != verdict {
             tracing::info!(%node, ?verdict, "the health of a node has changed");
@@ -118,6 +127,10 @@ impl HealthPolicy {
             Condition::Unreachable => true,
         };
         is_justified && self.observations.is_healthy_for_majority(successor)
+    }
+
+    pub fn list_broken_links(&self, observer: &NodeName) -> Vec<NodeName> {
+        self.observations.list_broken_links(observer)
     }
 
     /// Includes the links of single observers, which move nothing.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use waterline_protocol::health::{HealthReport, Latencies, MIN_SLOW_LATENCY_MS};
+use waterline_protocol::health::{BROKEN_LINK_LATENCY_MS, HealthReport, Latencies, MIN_SLOW_LATENCY_MS};
 use waterline_types::NodeName;
 
 use crate::consensus::TICK_MS;
@@ -28,10 +28,13 @@ struct Link {
     latency_ms: u32,
     condition: Condition,
     last_healthy_tick: u64,
+    /// For how long the observer has found the link degraded, by its own clock.
+    degraded_ms: u64,
 }
 
 struct Observer {
     report_tick: u64,
+    uptime_ms: u64,
     links: BTreeMap<NodeName, Link>,
 }
 
@@ -41,14 +44,23 @@ pub(super) struct Observations(BTreeMap<NodeName, Observer>);
 impl Observations {
     pub fn record_report(&mut self, report: &HealthReport, tick: u64) {
         let previous = self.0.get(&report.observer);
+        // A relayed report can be overtaken. That of a restarted observer is accepted once the last one has expired.
+        let Some(elapsed_ms) = previous.map_or(Some(0), |observer| report.uptime_ms.checked_sub(observer.uptime_ms))
+        else {
+            return;
+        };
         let build_link = |(node, latency_ms, condition): (&NodeName, u32, Condition)| {
             let degraded_link =
                 previous.and_then(|observer| observer.links.get(node)).filter(|_| condition != Condition::Healthy);
             let last_healthy_tick = degraded_link.map_or(tick, |link| link.last_healthy_tick);
-            (node.clone(), Link { latency_ms, condition, last_healthy_tick })
+            let degraded_ms = degraded_link
+                .filter(|link| link.condition != Condition::Healthy)
+                .map_or(0, |link| link.degraded_ms + elapsed_ms);
+            (node.clone(), Link { latency_ms, condition, last_healthy_tick, degraded_ms })
         };
         let links = classify_links(&report.log_nodes).chain(classify_links(&report.page_servers));
-        let observer = Observer { report_tick: tick, links: links.map(build_link).collect() };
+        let observer =
+            Observer { report_tick: tick, uptime_ms: report.uptime_ms, links: links.map(build_link).collect() };
         self.0.insert(report.observer.clone(), observer);
     }
 
@@ -60,13 +72,26 @@ impl Observations {
         self.0.values().filter_map(move |observer| observer.links.get(node))
     }
 
-    /// Returns the worst condition on which half of the observers agree, and at least [`MIN_OBSERVER_COUNT`].
+    /// Returns the highest value that the links of half of the observers to `node` reach, and at least [`MIN_OBSERVER_COUNT`].
+    fn get_agreed_value<T: Copy + Default + Ord>(&self, node: &NodeName, get_value: impl Fn(&Link) -> T) -> T {
+        let mut values: Vec<T> = self.iter_links(node).map(get_value).collect();
+        values.sort_unstable();
+        values.into_iter().nth_back(self.0.len().div_ceil(2).max(MIN_OBSERVER_COUNT) - 1).unwrap_or_default()
+    }
+
     pub fn get_agreed_condition(&self, node: &NodeName) -> Condition {
-        let required_count = self.0.len().div_ceil(2).max(MIN_OBSERVER_COUNT);
-        let is_agreed = |&condition: &Condition| {
-            self.iter_links(node).filter(|link| link.condition >= condition).count() >= required_count
-        };
-        [Condition::Unreachable, Condition::Slow].into_iter().find(is_agreed).unwrap_or_default()
+        self.get_agreed_value(node, |link| link.condition)
+    }
+
+    pub fn get_agreed_degraded_ms(&self, node: &NodeName) -> u64 {
+        self.get_agreed_value(node, |link| link.degraded_ms)
+    }
+
+    /// Returns the nodes that `observer` cannot reach, and that most observers find healthy.
+    pub fn list_broken_links(&self, observer: &NodeName) -> Vec<NodeName> {
+        let links = self.0.get(observer).into_iter().flat_map(|observer| &observer.links);
+        let nodes = links.filter(|(_, link)| link.latency_ms >= BROKEN_LINK_LATENCY_MS).map(|(node, _)| node);
+        nodes.filter(|node| self.is_healthy_for_majority(node)).cloned().collect()
     }
 
     /// Whether more than half of the observers find `node` healthy.

@@ -17,7 +17,12 @@ fn advance_ms(
         for (index, row) in latencies_ms.iter().enumerate() {
             let page_servers = nodes.iter().cloned().zip(*row).collect();
             let observer = format!("compute-{index}").into();
-            policy.record_report(&HealthReport { observer, log_nodes: Vec::new(), page_servers });
+            policy.record_report(&HealthReport {
+                observer,
+                uptime_ms: policy.tick_count * TICK_MS,
+                log_nodes: Vec::new(),
+                page_servers,
+            });
         }
         policy.tick();
         nodes.iter().for_each(|node| policy.assess_node(node, activity));
@@ -87,6 +92,35 @@ fn a_successor_that_becomes_slow_keeps_its_duties_unless_it_is_unreachable() {
     assert_eq!(advance_ms(&mut policy, 5000, &[[1, 100, 1]; 3], Activity::Normal), [Condition::Healthy; 3]);
     advance_ms(&mut policy, 100, &[[1, 5000, 1]; 3], Activity::Normal);
     assert!(policy.should_replace(&NODES[1].into(), &NODES[0].into()));
+}
+
+#[test]
+fn a_leader_that_runs_a_fifth_of_its_ticks_uses_the_observers_clocks() {
+    let (mut policy, nodes) = (HealthPolicy::default(), NODES.map(NodeName::from));
+    for tick in 0..=MIN_CONFIRMATION_TICKS {
+        assert_eq!(policy.get_verdict(&nodes[0]), Condition::Healthy);
+        for observer in ["compute-0", "compute-1"].map(NodeName::from) {
+            let (uptime_ms, log_nodes) = (5 * tick * TICK_MS, nodes.iter().cloned().zip(FIRST_SLOW_MS).collect());
+            policy.record_report(&HealthReport { observer, uptime_ms, log_nodes, page_servers: Vec::new() });
+        }
+        policy.tick();
+        policy.assess_node(&nodes[0], Activity::Normal);
+    }
+    assert_eq!(policy.get_verdict(&nodes[0]), Condition::Slow);
+}
+
+#[test]
+fn a_link_is_broken_only_if_most_observers_reach_its_node() {
+    for (latencies_ms, expected_count) in [
+        ([FIRST_UNREACHABLE_MS, NORMAL_MS, NORMAL_MS], 1),
+        ([[5000; 3], NORMAL_MS, NORMAL_MS], 3),
+        ([FIRST_SLOW_MS, NORMAL_MS, NORMAL_MS], 0),
+        ([FIRST_UNREACHABLE_MS; 3], 0),
+    ] {
+        let mut policy = HealthPolicy::default();
+        advance_ms(&mut policy, 100, &latencies_ms, Activity::Normal);
+        assert_eq!(policy.list_broken_links(&"compute-0".into()).len(), expected_count, "{latencies_ms:?}");
+    }
 }
 
 #[test]
