@@ -4,7 +4,8 @@ use waterline_sim::{PlantedFault, Scenario, run_simulation};
 const QUICK_SEED_COUNT: u64 = 16;
 const MAX_PLANTED_SEED_COUNT: u64 = 200;
 /// What the model reports when two transactions have held one row.
-const TWO_HOLDER_MESSAGES: &[&str] = &["lost update", "duplicate key", "stale read:"];
+const TWO_HOLDER_MESSAGES: &[&str] =
+    &["two holders", "lost update", "lost increment", "duplicate key", "stale read:", "dirty read"];
 
 #[test]
 fn quick_seeds_keep_every_promise() {

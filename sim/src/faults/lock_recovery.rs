@@ -43,6 +43,7 @@ impl Cluster {
         self.operator.sleep_ms(FAILOVER_MS).await;
         assert_eq!(self.count_owned_shards(&victim), 0, "no failover");
         self.start_updates(&contenders, 0).await;
+        assert_eq!(count_commits(), 0, "two holders: a contender has committed under a recovered lock");
         self.operator.sleep_ms(HOLD_MS - FAILOVER_MS).await;
         assert_eq!(count_commits(), 3, "expected the commits of all holders, and of no contender");
         self.heal_faults();
