@@ -21,6 +21,9 @@ before the event loops, 128 prepared clients, 200,000 orders. The machine's load
 One transaction in 100 repeated a statement. The profile that remains is flat: suspending, resuming and the table locks have no function above 0.3% of the compute
 node. What is left to remove are the 2.5 validations of each transaction, each a round trip to the log and to a lock owner.
 
+With the event loops and the statement cache, at a load average of 190, one run each took the backends from 1,548 to 989 µs (prepared), 1,041 to 674 (unprepared)
+and 876 to 471 (simple queries). The rate against the peer was not measured. 5,000 blocks that each held an inserted row open at once needed at most 37 backends.
+
 ## Table locks
 
 | Option | Verdict |
@@ -36,6 +39,10 @@ It takes them ahead of the waiters by joining the proxy's lock group for one req
 
 PostgreSQL's `WaitForLockers` does not see the proxy. Concurrent index DDL therefore waits for local detached blocks at the points where it waits for other nodes.
 DETACH PARTITION CONCURRENTLY has such a point only after it has locked the partition, so a block that uses a partitioned table keeps its backend.
+
+A holder of a table lock now needs a backend for its next statement, and its waiters can have them all. It then takes the reserve backend. That first broke
+`pgbench -M prepared` with more clients than backends, if its blocks could not detach: one of them kept the reserve while `PQprepare` blocked its thread. So a block
+takes the reserve only while most backends are busy, and REPEATABLE READ keeps its backend from BEGIN on.
 
 ## What moves, and what does not
 
