@@ -14,6 +14,8 @@ UPDATE makes 6, including background requests.
 | UPDATE with an `updated_at` trigger | 4,058 | 5 | An allowlist of tokens recognizes a trigger that cannot wait or skip its row |
 | UPDATE of a foreign key column | 2,022 | 7 | Updates form runs as inserts do, and record which foreign keys they changed |
 | ON DELETE SET NULL | 6,071 | 41 | The children are locked as for CASCADE, in the mode of an update |
+| A parent with SET NULL and CASCADE children | 10,487 | 73 | The children's locks are provisional, so the parent's other triggers may wait between them |
+| Upsert with an `updated_at` trigger | 3,043 | 8 | The same allowlist of triggers |
 | DELETE by `ctid = ANY` | 4,042 | 7 | The listed versions are read together, and the scan may run ahead |
 | DELETE of a subquery with SKIP LOCKED | 4,040 | 8 | A batch is as large as the rest of the LIMIT |
 | `LIMIT 1500 FOR UPDATE` | 1,526 | 4 | The same |
@@ -32,6 +34,9 @@ None of these was measured.
   instead of one. After a conflict the statement goes row by row until it gets one, and then doubles its batches.
 
 ## Not changed
+
+A contended job queue gains nothing. Six workers that deleted 3,000 jobs, 20 at a time, made 42,804 requests before and 42,733 after: each row that is
+skipped, or was deleted since the snapshot, still costs one.
 
 A short range of keys is one request to the gateway, which asks all page servers in parallel. Reading it as points would reach all of them too, because shards
 are hashes.

@@ -4,6 +4,7 @@ import random
 import struct
 import uuid
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 import pytest
 
@@ -225,14 +226,16 @@ def test_only_plans_that_suit_all_values_are_reused(pair: ServerPair) -> None:
         ("SELECT id FROM jobs WHERE queue = {}", [6], False),
         ("SELECT id FROM parts WHERE id = {}", [1], False),
     ]
-    for index, (template, values, is_generic) in enumerate(cases):
-        counts = set()
-        # The analysis of any table in the background empties the cache.
-        for _ in range(4):
-            pair.cache_template(f"{template} /* case {index} */", values)
-            names = ("CachedPlanSource", "Waterline generic plan")
-            counts.add(tuple(min(pair.count_contexts(name, f"case {index} "), 1) for name in names))
-        assert max(counts) == (1, is_generic), template
+
+    def has_expected_entry(index: int) -> bool:
+        """Has to be repeated if a table is analyzed in the background, which empties the cache."""
+        template, values, is_generic = cases[index]
+        pair.cache_template(f"{template} /* case {index} */", values)
+        names = ("CachedPlanSource", "Waterline generic plan")
+        return [pair.count_contexts(name, f"case {index} ") > 0 for name in names] == [True, is_generic]
+
+    for index, case in enumerate(cases):
+        wait_until(partial(has_expected_entry, index), f"the cache entry of {case}")
 
 
 def test_unnamed_statement_outlives_its_batch(pair: ServerPair) -> None:

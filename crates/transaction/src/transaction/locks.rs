@@ -29,7 +29,7 @@ pub struct Violation {
 pub(super) struct HeldLock {
     pub mode: LockMode,
     pub version: Option<RowVersion>,
-    request_number: u32,
+    pub request_number: u32,
     slot: Option<SlotNumber>,
 }
 

@@ -1,9 +1,10 @@
 //! Short ranges that are read together, ahead of the scans that will ask for them one by one.
 
+use bytes::Bytes;
 use waterline_types::{Direction, KeyRange, Lsn, Result, TableId};
 
 use super::{ScanOptions, Snapshot, Transaction};
-use crate::{RowBatch, Storage};
+use crate::{LockMode, RowBatch, Storage};
 
 /// All committed rows of a range at `lsn`, in ascending order.
 pub struct PrefetchedRange {
@@ -33,6 +34,12 @@ impl<S: Storage> Transaction<S> {
             Some(PrefetchedRange { table, range: range.clone(), lsn, rows: rows? })
         });
         Ok(prefetched.collect())
+    }
+
+    /// Returns whether `key` is known to have been locked in `mode` since the request `max_request_number` or an earlier one. The
+    /// lock is then no longer provisional.
+    pub fn try_claim_lock(&self, table: TableId, key: &Bytes, mode: LockMode, max_request_number: u32) -> bool {
+        self.get_held_lock(table, key, mode).is_some_and(|lock| lock.request_number <= max_request_number)
     }
 
     /// Lets the next forward scan of exactly this range use its rows, at any position from the one they were read at.

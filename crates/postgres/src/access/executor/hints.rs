@@ -255,7 +255,7 @@ unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
                 Some(LockMode::ForUpdate)
             }
             pg_sys::CmdType::CMD_UPDATE
-                if scan::has_other_update_trigger((*statement.resultRelInfo).ri_RelationDesc) =>
+                if scan::has_other_trigger((*statement.resultRelInfo).ri_RelationDesc, pg_sys::TRIGGER_TYPE_UPDATE) =>
             {
                 Some(LockMode::ForNoKeyUpdate)
             }

@@ -81,12 +81,8 @@ fn try_lock<T>(request: impl AsyncFnOnce(&mut StorageTransaction) -> Result<Opti
     lock_all_or_none(|| request_locks(request))
 }
 
-/// Returns the newest version of each key, or `None` with no lock taken if another transaction holds one.
-pub fn lock_if_free(table: TableId, keys: &[Bytes], mode: LockMode) -> Option<Vec<Option<Row>>> {
-    try_lock(async |transaction| transaction.lock_many(table, keys, mode, WaitPolicy::NoWait, false).await.map(Some))
-}
-
-/// Like `lock_if_free` for keys of several tables, with one request for each table.
+/// Returns the newest version of each key, or `None` with no lock taken if another transaction holds one. Makes one
+/// request for each table.
 pub fn lock_tables_if_free(keys: &[(TableId, Bytes)], mode: LockMode) -> Option<Vec<Option<Row>>> {
     try_lock(async |transaction| {
         let mut rows = Vec::with_capacity(keys.len());

@@ -18,6 +18,7 @@ use super::batch_locks::{
 use super::early_errors::{PostponedError, needs_input_order, needs_row_order, postpone_error};
 use super::insert_keys::SequenceColumns;
 use super::merge::MergeStatement;
+use super::plain_triggers::is_plain_trigger;
 use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::relation::{self, TableLayout};
 use crate::access::{sequence, slot};
@@ -152,7 +153,9 @@ unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Pu
     let is_upsert = plan.onConflictAction != pg_sys::OnConflictAction::ONCONFLICT_NONE;
     let table = (*(*statement).resultRelInfo).ri_RelationDesc;
     let layout = is_upsert.then(|| relation::get_layout(table))?;
-    let primary_key = layout.primary_key.as_ref().filter(|_| !layout.has_user_triggers)?;
+    let are_triggers_plain =
+        ffi::get_triggers(table).iter().all(|trigger| trigger.tgisinternal || is_plain_trigger(table, trigger));
+    let primary_key = layout.primary_key.as_ref().filter(|_| are_triggers_plain)?;
     let has_one_arbiter = if plan.arbiterIndexes.is_null() {
         layout.secondary_indexes.iter().all(|index| index.kind == IndexKind::NonUnique)
     } else {

@@ -137,7 +137,7 @@ impl SequenceColumns {
         let can_lock_ahead =
             iter_independent_indexes(&layout, &[&positions, default_columns].concat()).next().is_some()
                 && can_compute_keys(target.ri_RelationDesc, &positions)
-                && !target.ri_TrigDesc.as_ref().is_some_and(|triggers| triggers.trig_insert_before_row)
+                && !super::has_other_trigger(target.ri_RelationDesc, pg_sys::TRIGGER_TYPE_INSERT)
                 && ![plan.returningLists, plan.withCheckOptionLists]
                     .into_iter()
                     .any(|list| may_expression_wait(list.cast(), std::ptr::null_mut()));

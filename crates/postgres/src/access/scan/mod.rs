@@ -22,14 +22,14 @@ use waterline_transaction::request::SharedScanId;
 use waterline_transaction::{ScanOptions, Snapshot};
 use waterline_types::{ColumnMask, Direction, KeyRange, Lsn};
 
-pub use self::batch_locks::{RowLocking, lock_if_free, lock_tables_if_free};
+pub use self::batch_locks::{RowLocking, lock_all_or_none, lock_provisionally, lock_tables_if_free};
 pub use self::early_errors::suppress_planner_error;
 pub use self::index_union::{IndexUnion, add_union_branch};
 pub use self::input_lookahead::{
     has_unstable_subplan, install_input_lookahead, install_lock_lookahead, is_plain_insert,
 };
 use self::lookahead::Lookahead;
-pub use self::plain_triggers::has_other_update_trigger;
+pub use self::plain_triggers::has_other_trigger;
 pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};
 pub use self::state::{StateBox, free_all_states};

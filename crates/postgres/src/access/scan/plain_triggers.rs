@@ -1,7 +1,7 @@
-//! Recognizes *plain* BEFORE UPDATE triggers, which only assign columns of the new row, such as `updated_at`.
+//! Recognizes *plain* BEFORE row triggers, which only assign columns outside the unique keys, such as `updated_at`.
 //!
-//! **Invariant.** A plain trigger neither waits nor changes a setting, and never skips its row. A statement may therefore lock its
-//! rows as if the table had no such trigger. `has_other_update_trigger` enforces this with an allowlist of a function's tokens.
+//! **Invariant.** A plain trigger neither waits nor changes a setting, and never skips an update. A statement may therefore lock its
+//! rows as if the table had no such trigger. `is_plain_trigger` enforces this with an allowlist of a function's tokens.
 
 use std::cell::RefCell;
 use std::ffi::CStr;
@@ -14,14 +14,15 @@ use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::{find_cached_row, get_form};
 
+const BEFORE_ROW: u32 = pg_sys::TRIGGER_TYPE_BEFORE | pg_sys::TRIGGER_TYPE_ROW;
 /// The keywords, types and functions that a plain trigger in PL/pgSQL may use.
 const PLAIN_WORDS: &str = "and at begin bigint case char clock_timestamp coalesce current_date current_timestamp current_user date \
     date_trunc distinct else elsif end epoch exception extract false from greatest if in int integer interval is least localtimestamp \
     lower md5 new not now null nullif old or raise row session_user statement_timestamp text tg_op then time timestamp timestamptz \
     timezone to_tsvector transaction_timestamp trim true upper when zone";
 
-/// Whether each function is plain.
-type Results = HashMap<Oid, bool>;
+/// Those of `analyze_function`.
+type Results = HashMap<Oid, Option<Vec<String>>>;
 
 /// With their catalog version.
 static RESULTS: BackendLocal<RefCell<Option<(u64, Results)>>> = BackendLocal::new(RefCell::new(None));
@@ -46,50 +47,63 @@ fn split_tokens(mut source: &str) -> Option<Vec<&str>> {
     Some(tokens)
 }
 
-fn is_plain_source(source: &str) -> bool {
+/// Returns the names of the columns that a function in PL/pgSQL may assign, or `None` if it may do more than that.
+fn list_assigned_columns(source: &str) -> Option<Vec<String>> {
     let source = source.to_ascii_lowercase();
-    split_tokens(&source).filter(|_| !source.contains('\\')).is_some_and(|tokens| {
-        (0..tokens.len()).all(|index| match (&tokens[..index], &tokens[index..]) {
-            ([.., "new" | "old", "."], _) | (_, ["return", "new" | "old", ";", ..]) => true,
-            (_, rest) => {
-                rest[0].starts_with(|first: char| {
-                    first.is_ascii_digit() || first.is_ascii_punctuation() && !"\"_".contains(first)
-                }) || PLAIN_WORDS.split_whitespace().any(|word| word == rest[0])
-            }
-        })
-    })
+    let (tokens, mut names) = (split_tokens(&source).filter(|_| !source.contains('\\'))?, Vec::new());
+    let is_symbol_or_literal =
+        |first: char| first.is_ascii_digit() || first.is_ascii_punctuation() && !"\"_".contains(first);
+    for index in 0..tokens.len() {
+        match tokens.split_at(index) {
+            ([.., "new", "."], [name, ":" | "=", ..]) => names.push(name.trim_matches('"').to_owned()),
+            ([.., "new" | "old", "."], _) | (_, ["return", "new" | "old", ";", ..]) => {}
+            (_, [token, ..]) if token.starts_with(is_symbol_or_literal) => {}
+            (_, [token, ..]) if PLAIN_WORDS.split_whitespace().any(|word| word == *token) => {}
+            _ => return None,
+        }
+    }
+    Some(names)
 }
 
-unsafe fn classify_function(function: Oid) -> bool {
+unsafe fn analyze_function(function: Oid) -> Option<Vec<String>> {
     let cache = pg_sys::SysCacheIdentifier::PROCOID;
-    let Some(tuple) = find_cached_row(cache, function) else { return false };
+    let tuple = find_cached_row(cache, function)?;
     let source =
         ffi::get_varlena_bytes(pg_sys::SysCacheGetAttrNotNull(cache as i32, tuple, pg_sys::Anum_pg_proc_prosrc as i16));
     let language = get_form::<pg_sys::FormData_pg_proc>(tuple).prolang;
-    match CStr::from_ptr(pg_sys::get_language_name(language, false)).to_bytes() {
-        b"plpgsql" => str::from_utf8(source).is_ok_and(is_plain_source),
-        b"c" | b"internal" => {
-            matches!(source, b"moddatetime" | b"tsvector_update_trigger_byid" | b"tsvector_update_trigger_bycolumn")
-        }
-        _ => false,
+    match (CStr::from_ptr(pg_sys::get_language_name(language, false)).to_bytes(), source) {
+        (b"plpgsql", _) => list_assigned_columns(str::from_utf8(source).ok()?),
+        (b"c", b"moddatetime")
+        | (b"internal", b"tsvector_update_trigger_byid" | b"tsvector_update_trigger_bycolumn") => Some(Vec::new()),
+        _ => None,
     }
 }
 
-unsafe fn is_plain_function(function: Oid) -> bool {
+unsafe fn is_plain_function(function: Oid, table: pg_sys::Relation) -> bool {
     let version = executor::get_catalog_version();
     let (_, mut results) = RESULTS.take().filter(|results| results.0 == version).unwrap_or_default();
-    let is_plain =
-        *results.entry(function).or_insert_with(|| ffi::with_temporary_context(|| classify_function(function)));
+    let names = results.entry(function).or_insert_with(|| ffi::with_temporary_context(|| analyze_function(function)));
+    let is_plain = names.as_ref().is_some_and(|names| {
+        !super::waits::may_change_unique_key(table, |position| {
+            let name = CStr::from_ptr(ffi::get_attributes((*table).rd_att)[position].attname.data.as_ptr());
+            names.iter().any(|assigned| assigned.as_bytes().eq_ignore_ascii_case(name.to_bytes()))
+        })
+    });
     RESULTS.replace(Some((version, results)));
     is_plain
 }
 
-/// Returns whether `table` has a BEFORE UPDATE row trigger that is not plain.
-pub unsafe fn has_other_update_trigger(table: pg_sys::Relation) -> bool {
-    const TYPE: u32 = pg_sys::TRIGGER_TYPE_ROW | pg_sys::TRIGGER_TYPE_BEFORE | pg_sys::TRIGGER_TYPE_UPDATE;
-    ffi::get_triggers(table).iter().filter(|trigger| trigger.tgtype as u32 & TYPE == TYPE).any(|trigger| {
-        !is_plain_function(trigger.tgfoid)
-            || !trigger.tgqual.is_null()
-                && super::may_expression_wait(pg_sys::stringToNode(trigger.tgqual).cast(), std::ptr::null_mut())
-    })
+pub unsafe fn is_plain_trigger(table: pg_sys::Relation, trigger: &pg_sys::Trigger) -> bool {
+    trigger.tgtype as u32 & BEFORE_ROW == BEFORE_ROW
+        && is_plain_function(trigger.tgfoid, table)
+        && (trigger.tgqual.is_null()
+            || !super::may_expression_wait(pg_sys::stringToNode(trigger.tgqual).cast(), std::ptr::null_mut()))
+}
+
+/// Returns whether `table` has a BEFORE row trigger that is not plain, for `event`: `TRIGGER_TYPE_INSERT` or `TRIGGER_TYPE_UPDATE`.
+pub unsafe fn has_other_trigger(table: pg_sys::Relation, event: u32) -> bool {
+    let flags = BEFORE_ROW | event;
+    ffi::get_triggers(table)
+        .iter()
+        .any(|trigger| trigger.tgtype as u32 & flags == flags && !is_plain_trigger(table, trigger))
 }

@@ -107,7 +107,8 @@ unsafe fn may_action_wait(
 ) -> bool {
     let positions = Vec::from_iter(ffi::iter_integers(assigned_columns).map(|number| number as usize - 1));
     target.ri_TrigDesc.as_ref().is_some_and(|triggers| {
-        operation == pg_sys::CmdType::CMD_INSERT && triggers.trig_insert_before_row
+        operation == pg_sys::CmdType::CMD_INSERT
+            && super::has_other_trigger(target.ri_RelationDesc, pg_sys::TRIGGER_TYPE_INSERT)
             || operation == pg_sys::CmdType::CMD_DELETE && triggers.trig_delete_before_row
     }) || !positions.is_empty() && may_update_wait(target.ri_RelationDesc, &positions)
 }
@@ -115,13 +116,14 @@ unsafe fn may_action_wait(
 /// Returns whether an update of the columns at `positions` can wait once it has its row. A new unique key waits for its other
 /// writers, and the change of an old one for FOR KEY SHARE.
 pub unsafe fn may_update_wait(table: pg_sys::Relation, positions: &[usize]) -> bool {
-    let may_change = |position: &usize| {
-        positions.contains(position) || ffi::get_attributes((*table).rd_att)[*position].attgenerated != 0
-    };
-    super::has_other_update_trigger(table)
-        || has_unique_index(table, |index| {
-            index.referenced_columns.as_ref().is_none_or(|all| all.iter().any(may_change))
-        })
+    super::has_other_trigger(table, pg_sys::TRIGGER_TYPE_UPDATE)
+        || may_change_unique_key(table, |position| positions.contains(&position))
+}
+
+pub unsafe fn may_change_unique_key(table: pg_sys::Relation, is_assigned: impl Fn(usize) -> bool) -> bool {
+    let may_change =
+        |&position: &usize| is_assigned(position) || ffi::get_attributes((*table).rd_att)[position].attgenerated != 0;
+    has_unique_index(table, |index| index.referenced_columns.as_ref().is_none_or(|all| all.iter().any(may_change)))
 }
 
 unsafe fn has_unique_index(table: pg_sys::Relation, is_match: impl Fn(&IndexLayout) -> bool) -> bool {

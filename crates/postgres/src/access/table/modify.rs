@@ -260,7 +260,7 @@ pub unsafe extern "C-unwind" fn delete_row(
     }
     index::delete_entries(table, &layout, layout.secondary_indexes.iter().map(|index| &**index), &old, command);
     replace_version(&old, None, command);
-    record_event(table, RowEvent::Delete(layout.id, handle::get_position(*identifier)));
+    record_event(table, RowEvent::KeyChange);
     moves::record_removal(
         &old,
         if is_changing_partition { Destination::OtherPartition } else { Destination::Deleted },
@@ -323,7 +323,7 @@ pub unsafe extern "C-unwind" fn update_row(
     }
     identify_written_row(table, &layout, (new_key.as_ref().unwrap_or(&old.key), &row), command, slot);
     let references = find_changed_references(table, &layout, &changes);
-    record_event(table, if is_key_update { RowEvent::KeyUpdate } else { RowEvent::Update(command, references) });
+    record_event(table, if is_key_update { RowEvent::KeyChange } else { RowEvent::Update(command, references) });
     if let Some(key) = original_key {
         moves::annotate_last_write(&key, command);
     }

@@ -199,6 +199,8 @@ pub fn put_message(message_type: u8, body: &[u8]) {
         NOTICE_RESPONSE => unprepared::forbid_caching(),
         // SAFETY: PostgreSQL has just started the message's portal.
         BIND_COMPLETE => unsafe { unprepared::complete_bind() },
+        // SAFETY: no statement is running.
+        READY_FOR_QUERY => unsafe { unprepared::end_messages() },
         _ => {}
     }
     if message_type == NOTICE_RESPONSE

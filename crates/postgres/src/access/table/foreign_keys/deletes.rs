@@ -2,6 +2,7 @@
 //!
 //! Invariant: a range of the children's index is prefetched only if no other transaction can change it. The lock on the
 //! deleted parent keeps new children out, and the range is either empty or its rows are locked for the constraint's action.
+//! Those locks are provisional, so `Batch::claim_range` discards a range if one of them was revoked.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -15,7 +16,6 @@ use waterline_ipc::block_on;
 use waterline_transaction::{LockMode, PrefetchedRange};
 use waterline_types::{KeyBuilder, KeyRange, TableId};
 
-use super::event_runs::{find_remaining_run, get_write_number};
 use super::{MAX_BATCH_BYTES, get_batchable_trigger, iter_triggers, read_column_pairs};
 use crate::access::index::{IndexKind, IndexLayout, KeyProjection};
 use crate::access::{relation, scan, slot};
@@ -29,6 +29,8 @@ use crate::transaction::{self, snapshot};
 const MAX_BATCH_PARENTS: usize = 256;
 /// A parent with more children is left to its trigger.
 const MAX_CHILDREN: u32 = 32;
+/// Leaves lock slots for the batches of other constraints.
+const MAX_BATCH_CHILDREN: usize = 1024;
 
 const TRIGGERS: [(u32, &CStr); 5] = [
     (pg_sys::F_RI_FKEY_CASCADE_DEL, c"RI_FKey_cascade_del"),
@@ -43,7 +45,27 @@ struct Batch {
     /// The handle position of the last parent that was considered.
     last_position: u64,
     /// By the parent's handle position, ascending.
-    ranges: VecDeque<(u64, PrefetchedRange)>,
+    ranges: VecDeque<ChildRange>,
+    /// The children's table, and the mode and the request number of their locks.
+    child_lock: Option<(TableId, LockMode, u32)>,
+}
+
+struct ChildRange {
+    parent_position: u64,
+    range: PrefetchedRange,
+    row_keys: Vec<Bytes>,
+}
+
+impl Batch {
+    fn claim_range(&mut self, parent_position: u64) -> Option<PrefetchedRange> {
+        while self.ranges.pop_front_if(|range| range.parent_position < parent_position).is_some() {}
+        let children = self.ranges.pop_front_if(|range| range.parent_position == parent_position)?;
+        let claim_lock = |key| {
+            let (table, mode, request_number) = self.child_lock?;
+            transaction::with_active(|transaction| transaction.try_claim_lock(table, key, mode, request_number))
+        };
+        children.row_keys.iter().all(|key| claim_lock(key) == Some(true)).then_some(children.range)
+    }
 }
 
 static ORIGINAL_TRIGGERS: BackendLocal<Cell<[Option<BuiltinFunction>; TRIGGERS.len()]>> =
@@ -72,8 +94,7 @@ unsafe extern "C-unwind" fn handle_deleted_row(call: FunctionCallInfo) -> Datum 
         ((*trigger.tg_trigger).tgconstraint, handle::get_position((*trigger.tg_trigslot).tts_tid));
     let mut is_batch_due = true;
     if let Some(batch) = BATCHES.borrow_mut().iter_mut().find(|batch| batch.constraint == constraint) {
-        while batch.ranges.pop_front_if(|range| range.0 < position).is_some() {}
-        let range = batch.ranges.pop_front_if(|range| range.0 == position).map(|(_, range)| range);
+        let range = batch.claim_range(position);
         transaction::with_active(|transaction| transaction.set_prefetched_range(range));
         is_batch_due = position >= batch.last_position;
     }
@@ -118,38 +139,31 @@ unsafe fn find_child_index(trigger: &TriggerData) -> Option<(TableId, Rc<IndexLa
     })
 }
 
-/// Returns the number of leading `parents` up to which the triggers do nothing but change children through this constraint.
-/// They delete them if `mode` is `InsertOrDelete`, and otherwise update them.
-unsafe fn count_plain_actions(trigger: &TriggerData, parents: &[(u64, Handle)], mode: LockMode) -> usize {
+/// Returns the mode in which the trigger locks each child, unless it has no action or may wait between two children.
+unsafe fn get_action_mode(trigger: &TriggerData, function_oid: u32) -> Option<LockMode> {
     const BEFORE_DELETE: u32 = pg_sys::TRIGGER_TYPE_BEFORE | pg_sys::TRIGGER_TYPE_DELETE;
     let child = relation::open_relation((*trigger.tg_trigger).tgconstrrelid);
-    let may_action_wait = if mode == LockMode::InsertOrDelete {
-        iter_triggers(child.as_ptr(), BEFORE_DELETE, BEFORE_DELETE).count() > 0
-    } else {
-        let pairs = read_column_pairs((*trigger.tg_trigger).tgconstraint);
-        scan::may_update_wait(child.as_ptr(), &Vec::from_iter(pairs.iter().map(|pair| pair.0)))
-    };
-    // The AFTER triggers of the children follow those of all parents.
-    if iter_triggers(trigger.tg_relation, BEFORE_DELETE, pg_sys::TRIGGER_TYPE_DELETE).count() > 1
-        || may_action_wait
-        || !child.rd_rules.is_null()
-    {
-        return 0;
+    match function_oid {
+        _ if !child.rd_rules.is_null() => None,
+        pg_sys::F_RI_FKEY_CASCADE_DEL => iter_triggers(child.as_ptr(), BEFORE_DELETE, BEFORE_DELETE)
+            .next()
+            .is_none()
+            .then_some(LockMode::InsertOrDelete),
+        pg_sys::F_RI_FKEY_SETNULL_DEL | pg_sys::F_RI_FKEY_SETDEFAULT_DEL => {
+            let positions =
+                Vec::from_iter(read_column_pairs((*trigger.tg_trigger).tgconstraint).iter().map(|pair| pair.0));
+            let has_statement_trigger = child.trigdesc.as_ref().is_some_and(|all| all.trig_update_before_statement);
+            (!has_statement_trigger && !scan::may_update_wait(child.as_ptr(), &positions))
+                .then_some(LockMode::NoKeyUpdate)
+        }
+        _ => None,
     }
-    let find_deletion = |row: &Handle| {
-        let writes = transaction::with(|transaction| transaction.list_own_writes(row.table, &row.key));
-        writes.iter().map(|write| write.origin).find(|&origin| origin > row.origin)
-    };
-    let current = handle::get_handle((*trigger.tg_trigslot).tts_tid);
-    let Some(run) = find_deletion(&current).and_then(find_remaining_run) else { return 0 };
-    let numbers = parents.iter().map_while(|(_, row)| get_write_number(find_deletion(row)?));
-    numbers.take_while(|number| run.contains(number)).count()
 }
 
 unsafe fn read_next_children(trigger: &TriggerData, function_oid: u32) -> Option<Batch> {
     let parents = list_next_parents(trigger);
     let (constraint, last_position) = ((*trigger.tg_trigger).tgconstraint, parents.last()?.0);
-    let mut batch = Batch { constraint, last_position, ranges: VecDeque::new() };
+    let mut batch = Batch { constraint, last_position, ranges: VecDeque::new(), child_lock: None };
     let Some((child_table, index, projection)) = find_child_index(trigger) else { return Some(batch) };
     let (codec, mut buffer) = (projection.get_row_codec(trigger.tg_relation), KeyBuilder::new());
     let (positions, ranges): (Vec<u64>, Vec<KeyRange>) = slot::with_slot(trigger.tg_relation, |slot| {
@@ -159,12 +173,6 @@ unsafe fn read_next_children(trigger: &TriggerData, function_oid: u32) -> Option
         parents.iter().filter_map(build_range).unzip()
     });
     let scanned_table = if index.kind == IndexKind::RowKey { child_table } else { index.id };
-    let read_ranges = || {
-        let lsn = snapshot::get_current_lsn();
-        transaction::with(|transaction| {
-            block_on(transaction.prefetch_ranges(scanned_table, &ranges, lsn, MAX_CHILDREN))
-        })
-    };
     let list_children = |range: &PrefetchedRange| {
         let (mut rows, mut keys) = (range.rows.clone(), Vec::new());
         while let Some(row) = rows.next_row() {
@@ -173,26 +181,37 @@ unsafe fn read_next_children(trigger: &TriggerData, function_oid: u32) -> Option
         }
         keys
     };
-    let mut prefetched = read_ranges();
-    let mode = match function_oid {
-        pg_sys::F_RI_FKEY_CASCADE_DEL => Some(LockMode::InsertOrDelete),
-        pg_sys::F_RI_FKEY_SETNULL_DEL | pg_sys::F_RI_FKEY_SETDEFAULT_DEL => Some(LockMode::NoKeyUpdate),
-        _ => None,
+    let read_ranges = |parent_count: usize| {
+        let lsn = snapshot::get_current_lsn();
+        let prefetched = transaction::with(|transaction| {
+            block_on(transaction.prefetch_ranges(scanned_table, &ranges[..parent_count], lsn, MAX_CHILDREN))
+        });
+        VecDeque::from_iter(positions.iter().zip(prefetched).filter_map(|(&parent_position, range)| {
+            range.map(|range| ChildRange { parent_position, row_keys: list_children(&range), range })
+        }))
     };
-    let action_count = mode.map_or(0, |mode| count_plain_actions(trigger, &parents, mode));
-    let end_position = parents.get(action_count).map_or(u64::MAX, |parent| parent.0);
-    let leading_ranges = prefetched[..positions.partition_point(|&position| position < end_position)].iter();
-    let children: Vec<Bytes> = leading_ranges.map_while(Option::as_ref).flat_map(list_children).collect();
-    transaction::with_active(|transaction| transaction.reserve_cached_locks(children.len()));
-    let are_children_locked =
-        !children.is_empty() && mode.and_then(|mode| scan::lock_if_free(child_table, &children, mode)).is_some();
-    if are_children_locked {
-        // A child may have changed before it was locked. None can have been added.
-        prefetched = read_ranges();
+    batch.ranges = read_ranges(positions.len());
+    let mut locked_children = foldhash::HashSet::default();
+    if let Some(mode) = get_action_mode(trigger, function_oid) {
+        let mut children = Vec::new();
+        for range in &batch.ranges {
+            children.extend_from_slice(&range.row_keys);
+            if children.len() >= MAX_BATCH_CHILDREN {
+                batch.last_position = range.parent_position;
+                break;
+            }
+        }
+        transaction::with_active(|transaction| transaction.reserve_cached_locks(children.len()));
+        if !children.is_empty()
+            && scan::lock_all_or_none(|| scan::lock_provisionally(child_table, &children, mode)).is_some()
+        {
+            // A child may have changed before it was locked. None can have been added.
+            batch.ranges = read_ranges(positions.partition_point(|&position| position <= batch.last_position));
+            batch.child_lock =
+                transaction::with_active(|transaction| (child_table, mode, transaction.get_request_number()));
+            locked_children.extend(children);
+        }
     }
-    let ranges = positions.into_iter().zip(prefetched).filter_map(|(position, range)| Some((position, range?)));
-    let locked_children: foldhash::HashSet<_> = children.into_iter().filter(|_| are_children_locked).collect();
-    batch.ranges =
-        ranges.filter(|(_, range)| list_children(range).iter().all(|key| locked_children.contains(key))).collect();
+    batch.ranges.retain(|range| range.row_keys.iter().all(|key| locked_children.contains(key)));
     Some(batch)
 }

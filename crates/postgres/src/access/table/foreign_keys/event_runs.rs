@@ -1,7 +1,7 @@
 //! Records which row changes follow each other in PostgreSQL's queue of AFTER triggers, which is private.
 //!
 //! A *run* is a series of writes between which no other row of a table with triggers was changed: the inserts of one
-//! command, its updates that change no referenced key, or deletions from one table in the order of their handles.
+//! command, or its updates that change no referenced key.
 
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
@@ -9,7 +9,6 @@ use std::ops::RangeInclusive;
 use pgrx::pg_sys::Relation;
 use serde::{Deserialize, Serialize};
 use waterline_transaction::{CommandId, Origin};
-use waterline_types::TableId;
 
 use crate::pg::local::BackendLocal;
 use crate::transaction;
@@ -17,12 +16,10 @@ use crate::transaction;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum RowEvent {
     Insert(CommandId),
-    /// With the position of the row's handle.
-    Delete(TableId, u64),
     /// With the result of `find_changed_references`.
     Update(CommandId, u64),
-    /// An update of a column that a foreign key can refer to.
-    KeyUpdate,
+    /// A deletion, or an update of a column that a foreign key can refer to.
+    KeyChange,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,7 +32,7 @@ pub(super) struct EventRuns {
 }
 
 const NO_RUNS: EventRuns =
-    EventRuns { last_event: RowEvent::KeyUpdate, runs: Vec::new(), reference_changes: Vec::new() };
+    EventRuns { last_event: RowEvent::KeyChange, runs: Vec::new(), reference_changes: Vec::new() };
 static RUNS: BackendLocal<RefCell<EventRuns>> = BackendLocal::new(RefCell::new(NO_RUNS));
 
 impl Default for EventRuns {
@@ -74,9 +71,6 @@ pub unsafe fn record_event(table: Relation, event: RowEvent) {
     let continues_run = match (std::mem::replace(last_event, event), event) {
         (RowEvent::Insert(last_command), RowEvent::Insert(command))
         | (RowEvent::Update(last_command, _), RowEvent::Update(command, _)) => last_command == command,
-        (RowEvent::Delete(last_table, last_position), RowEvent::Delete(table, position)) => {
-            last_table == table && last_position < position
-        }
         _ => false,
     };
     let last_run = runs.pop_if(|run| continues_run || run.start() == run.end()).filter(|_| continues_run);

@@ -45,7 +45,7 @@ pub unsafe fn fill_alias(alias: &mut CachedPlanSource, entry: Rc<Entry>, is_gene
     ENTRY.replace(Some(entry));
 }
 
-/// Must run before each batch, because the generic plan was chosen for the Bind messages of an earlier one.
+/// Must run at each ReadyForQuery, because the generic plan was chosen for the Bind messages before it.
 #[inline]
 pub unsafe fn unbind_generic_plan() {
     if let Some(alias) = GENERIC_ALIAS.take().as_mut() {

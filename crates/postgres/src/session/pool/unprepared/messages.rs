@@ -17,6 +17,8 @@ const HEADER_BYTES: usize = 5;
 const QUERY: u8 = b'Q';
 const PARSE: u8 = b'P';
 const BIND: u8 = b'B';
+const SYNC: u8 = b'S';
+const FUNCTION_CALL: u8 = b'F';
 
 pub enum Form {
     Simple {
@@ -115,7 +117,7 @@ impl Statement {
     }
 }
 
-/// Returns `input` with stubs, and appends the statements that they replace to `statements`.
+/// Returns `input` with stubs up to its first ReadyForQuery, and appends the statements that they replace to `statements`.
 pub unsafe fn insert_stubs(input: Bytes, statements: &mut VecDeque<Statement>) -> Bytes {
     let (mut output, mut copied_count, mut offset, mut is_unnamed_replaced) = (Vec::new(), 0, 0, false);
     while let Some(mut header) = input.get(offset..offset + HEADER_BYTES)
@@ -146,6 +148,9 @@ pub unsafe fn insert_stubs(input: Bytes, statements: &mut VecDeque<Statement>) -
                 }
             }
             _ => {}
+        }
+        if matches!(message_type, QUERY | SYNC | FUNCTION_CALL) {
+            break;
         }
         offset = end;
     }

@@ -98,13 +98,16 @@ unsafe fn are_stubs_allowed() -> bool {
 
 /// Must run before each batch. Returns the input for PostgreSQL.
 pub unsafe fn begin_batch(input: Bytes, kind: BatchKind) -> Bytes {
+    let is_complete = matches!(kind, BatchKind::Simple | BatchKind::Extended);
+    if is_complete && are_stubs_allowed() { messages::insert_stubs(input, &mut STATEMENTS.borrow_mut()) } else { input }
+}
+
+/// Must run at each ReadyForQuery.
+pub unsafe fn end_messages() {
     alias::unbind_generic_plan();
     set_substitute(None);
     ANALYZED_TAG.set(None);
-    let mut statements = STATEMENTS.borrow_mut();
-    statements.clear();
-    let is_complete = matches!(kind, BatchKind::Simple | BatchKind::Extended);
-    if is_complete && are_stubs_allowed() { messages::insert_stubs(input, &mut statements) } else { input }
+    STATEMENTS.borrow_mut().clear();
 }
 
 unsafe fn set_substitute(substitute: Option<Substitute>) {
