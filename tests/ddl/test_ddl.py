@@ -395,7 +395,7 @@ def test_maintenance_runs_index_functions_as_the_owner(first):
     assert first.execute("VACUUM FULL owned.items").statusmessage == "VACUUM"
 
 
-@pytest.mark.parametrize("definition", ["USING gin (words)", "(words)"])
+@pytest.mark.parametrize("definition", ["USING gist (words)", "(words)"])
 def test_refused_concurrent_index_leaves_nothing(first, definition):
     first.execute("DROP TABLE IF EXISTS documents; CREATE TABLE documents (words tsvector)")
     with pytest.raises(errors.FeatureNotSupported, match='index "documents_words_idx" of table "documents"'):

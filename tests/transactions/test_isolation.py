@@ -362,7 +362,7 @@ def test_read_lsn_reads_history_and_refuses_writes(sessions: Sessions) -> None:
         "SELECT min(ctid) FROM accounts",
         "SELECT row_number() OVER (ORDER BY ctid) FROM accounts",
         "SELECT * FROM accounts TABLESAMPLE SYSTEM (10)",
-        "CREATE INDEX ON accounts USING hash (name)",
+        "CREATE INDEX ON accounts USING spgist (name)",
         "ALTER TABLE accounts ADD EXCLUDE USING btree (id WITH =)",
     ],
 )

@@ -104,6 +104,7 @@ pub async fn verify_rows(store: Arc<dyn ObjectStore>, manifest: Arc<Manifest>) -
             continue;
         };
         let is_consistent = match index.coverage {
+            _ if index.is_inverted() => continue,
             IndexCoverage::Complete => entries == rows,
             IndexCoverage::Partial => entries.count <= rows.count,
             IndexCoverage::Invalid | IndexCoverage::Unmaintained => continue,

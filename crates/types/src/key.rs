@@ -134,6 +134,19 @@ pub fn decode_first_int(key: &[u8]) -> Option<i64> {
     Some(if tag < TAG_ZERO { magnitude.wrapping_neg() } else { magnitude })
 }
 
+/// Returns the first component of `key`, if that is an ascending byte string.
+pub fn decode_first_bytes(key: &[u8]) -> Option<Vec<u8>> {
+    let mut input = key.strip_prefix(&[TAG_BYTES])?.iter();
+    let mut value = Vec::with_capacity(input.len());
+    loop {
+        match *input.next()? {
+            TERMINATOR => return Some(value),
+            ESCAPE => value.push(input.next()?.checked_sub(1)?),
+            byte => value.push(byte),
+        }
+    }
+}
+
 /// Returns the part of `key` after its first `component_count` components.
 pub fn skip_components(key: &[u8], component_count: usize) -> Option<&[u8]> {
     (0..component_count).try_fold(key, |rest, _| Some(split_first_component(rest)?.1))

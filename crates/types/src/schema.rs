@@ -225,9 +225,16 @@ pub const REVERSE_ENTRY_PREFIX: u8 = 0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexDescriptor {
     pub table: TableId,
-    /// The number of key components that hold indexed values.
+    /// The number of key components that hold indexed values. It is 0 for an inverted index.
     pub column_count: u16,
     pub coverage: IndexCoverage,
+}
+
+impl IndexDescriptor {
+    /// A GIN or hash index, since format 4. A row has any number of entries, which only a compute node can check.
+    pub fn is_inverted(&self) -> bool {
+        self.column_count == 0
+    }
 }
 
 /// Formats 1 and 2 store a boolean here, which has the encoding of the first two variants.

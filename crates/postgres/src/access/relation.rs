@@ -13,6 +13,7 @@ use pgrx::{PgRelation, pg_guard};
 use waterline_types::schema::{IndexCoverage, IndexDescriptor};
 use waterline_types::{Column, ColumnType, Lsn, TableDescriptor, TableId};
 
+use crate::access::index::inverted::is_inverted_method;
 use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::{executor, table};
 use crate::ddl;
@@ -112,7 +113,7 @@ unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
     let definition = &*(*index).rd_index;
     (!(definition.indisprimary && definition.indimmediate)).then(|| IndexDescriptor {
         table: get_storage_id(open_relation(definition.indrelid).as_ptr()),
-        column_count: definition.indnkeyatts as _,
+        column_count: if is_inverted_method((*(*index).rd_rel).relam) { 0 } else { definition.indnkeyatts as _ },
         coverage: match (definition.indisvalid, has_predicate(index)) {
             (false, _) => IndexCoverage::Invalid,
             (true, true) => IndexCoverage::Partial,
@@ -200,7 +201,8 @@ impl TableLayout {
         ddl::lock_stored_types(table);
         let indexes = ffi::iter_oids(pg_sys::RelationGetIndexList(table))
             .map(|oid| open_relation(oid))
-            .filter(|index| (*index.rd_rel).relam == pg_sys::BTREE_AM_OID && (*index.rd_index).indisready)
+            .filter(|index| (*index.rd_rel).relam == pg_sys::BTREE_AM_OID || is_inverted_method((*index.rd_rel).relam))
+            .filter(|index| (*index.rd_index).indisready)
             .inspect(|index| ddl::lock_stored_types(index.as_ptr()))
             .map(|index| Rc::new(IndexLayout::new(index.as_ptr())));
         let (mut primary_keys, secondary_indexes): (Vec<_>, Vec<_>) =

@@ -1,6 +1,7 @@
 //! The top layer: loads the extension, and installs the hooks of all layers in order.
 
 pub mod functions;
+mod inverted_costs;
 mod offload;
 pub mod planner;
 

@@ -8,6 +8,7 @@ use std::ffi::{c_char, c_int};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Cost, IndexOptInfo, NodeTag, Oid, PlannerInfo, RelOptInfo};
 
+use crate::access::index::inverted::is_inverted_method;
 use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::{relation, sequence};
 use crate::ddl::{self, past_queries};
@@ -24,9 +25,9 @@ const SCAN_START_PAGES: f64 = 200.0;
 const ROWS_PER_PAGE: f64 = 100.0;
 /// On top of the one random page that the planner charges by itself.
 const POINT_READ_COST: Cost = 1.0;
-const RANGE_START_COST: Cost = 10.0;
+pub(super) const RANGE_START_COST: Cost = 10.0;
 /// A row that a secondary index refers to is read by key, in a batch.
-const INDEXED_ROW_COST: Cost = 0.5;
+pub(super) const INDEXED_ROW_COST: Cost = 0.5;
 
 static NEXT_PLANNER_HOOK: BackendLocal<Cell<pg_sys::planner_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RELATION_HOOK: BackendLocal<Cell<pg_sys::get_relation_info_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -141,6 +142,7 @@ unsafe extern "C-unwind" fn adjust_relation_info(
 
 unsafe fn restrict_index(index: &mut IndexOptInfo) {
     (index.amhasgetbitmap, index.amcanmarkpos, index.amcanparallel) = (false, false, false);
+    index.amhasgettuple = !is_inverted_method(index.relam);
     index.canreturn.write_bytes(0, index.ncolumns as usize);
     // The field is declared without its arguments.
     let estimate: pg_sys::amcostestimate_function = Some(estimate_index_cost);
@@ -189,7 +191,7 @@ unsafe extern "C-unwind" fn adjust_paths(
             (*path).pathtype = NodeTag::T_IndexScan;
         }
     }
-    add_union_paths(root, info);
+    add_bitmap_paths(root, info);
     // The planner lets a scan output all columns unless a system column is needed. Then its target list would not show
     // which columns to fetch.
 
@@ -197,17 +199,21 @@ unsafe extern "C-unwind" fn adjust_paths(
     *needed_by = pg_sys::bms_add_member(*needed_by, 0);
 }
 
-/// Adds the bitmap paths that combine indexes by OR. No other bitmap scan is supported, or would beat an index scan.
-unsafe fn add_union_paths(root: *mut PlannerInfo, info: *mut RelOptInfo) {
+/// Adds the bitmap paths that search an inverted index or combine indexes by OR. No other bitmap scan is supported, or
+/// would beat an index scan.
+unsafe fn add_bitmap_paths(root: *mut PlannerInfo, info: *mut RelOptInfo) {
     let mut conditions = ffi::iter_pointers((*info).baserestrictinfo).chain(ffi::iter_pointers((*info).joininfo));
     let has_scan = ffi::iter_pointers::<pg_sys::Path>((*info).pathlist)
         .any(|path| matches!((*path).pathtype, NodeTag::T_SeqScan | NodeTag::T_IndexScan));
-    if !has_scan || !conditions.any(|condition| pg_sys::restriction_is_or_clause(condition)) {
+    let has_inverted_index =
+        ffi::iter_pointers::<IndexOptInfo>((*info).indexlist).any(|index| is_inverted_method((*index).relam));
+    if !has_scan || !has_inverted_index && !conditions.any(|condition| pg_sys::restriction_is_or_clause(condition)) {
         return;
     }
     let set_scan_method = move |uses_bitmaps: bool| {
         for index in ffi::iter_pointers::<IndexOptInfo>((*info).indexlist) {
-            ((*index).amhasgetbitmap, (*index).amhasgettuple) = (uses_bitmaps, !uses_bitmaps);
+            ((*index).amhasgetbitmap, (*index).amhasgettuple) =
+                (uses_bitmaps, !uses_bitmaps && !is_inverted_method((*index).relam));
         }
     };
     let other_paths = std::mem::take(&mut (*info).pathlist);
@@ -219,7 +225,9 @@ unsafe fn add_union_paths(root: *mut PlannerInfo, info: *mut RelOptInfo) {
     let bitmap_paths = std::mem::replace(&mut (*info).pathlist, other_paths);
     for path in ffi::iter_pointers::<pg_sys::BitmapHeapPath>(bitmap_paths) {
         let bitmap = remove_intersections((*path).bitmapqual);
-        if (*bitmap).type_ == NodeTag::T_BitmapOrPath {
+        if (*bitmap).type_ == NodeTag::T_BitmapOrPath
+            || is_inverted_method((*(*bitmap.cast::<pg_sys::IndexPath>()).indexinfo).relam)
+        {
             let (mut index_cost, mut selectivity) = (0.0, 0.0);
             pg_sys::cost_bitmap_tree_node(bitmap, &raw mut index_cost, &raw mut selectivity);
             let row_cost = pg_sys::cpu_tuple_cost + (*info).baserestrictcost.per_tuple;
@@ -333,16 +341,16 @@ unsafe extern "C-unwind" fn estimate_index_cost(
     let table = relation::open_relation((**(*root).simple_rte_array.add(table_info.relid as usize)).relid);
     let table_layout = relation::get_layout(table.as_ptr());
     let layout = table_layout.get_index((*index).indexoid);
+    // With full correlation the planner charges the selected share of a sequential scan.
+    (*correlation, *page_count) = (1.0, 0.0);
+    if let Some(tokens) = &layout.tokens {
+        *startup_cost = RANGE_START_COST;
+        (*total_cost, *selectivity) = super::inverted_costs::estimate_search(root, &*path, tokens);
+        return;
+    }
     truncate_order(&mut *path, layout);
     let bounding = find_bounding_conditions(root, &*path, layout);
-    let conditions = pg_sys::add_predicate_to_index_quals(index, bounding.conditions);
-    *selectivity = pg_sys::clauselist_selectivity(
-        root,
-        conditions,
-        table_info.relid as i32,
-        pg_sys::JoinType::JOIN_INNER,
-        std::ptr::null_mut(),
-    );
+    *selectivity = estimate_selectivity(root, index, bounding.conditions);
     let are_points =
         matches!(layout.kind, IndexKind::RowKey | IndexKind::Unique) && bounding.equality_count == layout.columns.len();
     if are_points {
@@ -352,6 +360,20 @@ unsafe extern "C-unwind" fn estimate_index_cost(
     let row_cost = if layout.kind == IndexKind::RowKey { 0.0 } else { INDEXED_ROW_COST };
     *startup_cost = start_cost + row_cost;
     *total_cost = start_cost * bounding.range_count + row_cost * (*selectivity * table_info.tuples).max(1.0);
-    // With full correlation the planner charges the selected share of a sequential scan.
-    (*correlation, *page_count) = (1.0, 0.0);
+}
+
+/// Returns the share of the table's rows that satisfy `conditions` and the predicate of `index`.
+pub(super) unsafe fn estimate_selectivity(
+    root: *mut PlannerInfo,
+    index: *mut IndexOptInfo,
+    conditions: *mut pg_sys::List,
+) -> pg_sys::Selectivity {
+    let (conditions, range_index) = (pg_sys::add_predicate_to_index_quals(index, conditions), (*(*index).rel).relid);
+    pg_sys::clauselist_selectivity(
+        root,
+        conditions,
+        range_index as i32,
+        pg_sys::JoinType::JOIN_INNER,
+        std::ptr::null_mut(),
+    )
 }

@@ -104,6 +104,16 @@ impl Backfill {
                 row.take_if(|_| reverse_entry.is_some());
             }
         }
+        if let Some(token_layout) = &self.layout.tokens {
+            let mut result = Ok(());
+            self.visit_rows(keys, &rows, |row_key, values| {
+                if result.is_ok() {
+                    let tokens = token_layout.extract_tokens(self.index, values);
+                    result = self.layout.write_tokens(storage, row_key, &tokens, Replaced::Unknown, COMMAND);
+                }
+            });
+            return result.and_then(|()| block_on(storage.commit(ddl::get_schema_lsn())).map(drop));
+        }
         let (mut entries, mut unique_keys) = (BTreeMap::new(), Vec::new());
         self.visit_rows(keys, &rows, |row_key, values| {
             let key = self.layout.encode_values(values);

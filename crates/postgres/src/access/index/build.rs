@@ -97,6 +97,9 @@ unsafe fn write_entries(table: Relation, index: Relation, layout: &IndexLayout, 
     transaction::with(|transaction| layout.write_marker(transaction, command));
     let columns = layout.list_referenced_columns();
     visit_rows(table, index, (relation::get_storage_id(table), snapshot), columns, |row, values| {
+        if let Some(tokens) = &layout.tokens {
+            return tokens.insert_entries((index, layout), row.key, values, command);
+        }
         let key = layout.encode_values(values);
         let entry = layout.build_entry(&key, row.key);
         transaction::with(|transaction| {

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use waterline_types::key::{skip_components, split_first_component};
 use waterline_types::{KeyBuilder, RowReader, SortOrder, TableId, Value, error};
 
+use super::inverted::TokenLayout;
 use crate::access::relation;
 use crate::pg::codec::KeyCodec;
 use crate::pg::error::{raise_error, raise_unsupported};
@@ -40,7 +41,10 @@ pub struct IndexLayout {
     pub oid: Oid,
     pub id: TableId,
     pub kind: IndexKind,
+    /// Empty if the index has `tokens`.
     pub columns: Vec<KeyColumn>,
+    /// Set for a GIN or hash index. Its kind is `NonUnique`, but its entries are those of `inverted`.
+    pub tokens: Option<TokenLayout>,
     /// The positions of the table's columns that entries depend on. `None` means all.
     pub referenced_columns: Option<Vec<usize>>,
     pub are_nulls_distinct: bool,
@@ -69,17 +73,19 @@ unsafe fn describe_index(index: Relation) -> String {
     format!("index \"{}\" of table \"{}\"", ffi::get_relation_name(index).to_string_lossy(), table.name())
 }
 
+pub(super) unsafe fn raise_unsupported_class(index: Relation, type_oid: Oid) -> ! {
+    let type_name = std::ffi::CStr::from_ptr(pg_sys::format_type_be(type_oid)).to_string_lossy();
+    raise_unsupported(
+        format_args!("{} on type {type_name} with this operator class and collation", describe_index(index)),
+        "Index an expression of a built-in type, such as lower(column::text).",
+    )
+}
+
 unsafe fn describe_column(index: Relation, column_index: usize) -> KeyColumn {
     let comparison_function = pg_sys::index_getprocid(index, column_index as i16 + 1, COMPARISON_SUPPORT_NUMBER);
     let type_oid = ffi::get_attributes((*index).rd_att)[column_index].atttypid;
     let codec = KeyCodec::new(comparison_function, type_oid, *(*index).rd_indcollation.add(column_index));
-    let codec = codec.unwrap_or_else(|| {
-        let type_name = std::ffi::CStr::from_ptr(pg_sys::format_type_be(type_oid)).to_string_lossy();
-        raise_unsupported(
-            format_args!("{} on type {type_name} with this operator class and collation", describe_index(index)),
-            "Index an expression of a built-in type, such as lower(column::text).",
-        )
-    });
+    let codec = codec.unwrap_or_else(|| raise_unsupported_class(index, type_oid));
     let options = *(*index).rd_indoption.add(column_index) as u32;
     let attribute_number = *(*(*index).rd_index).indkey.values.as_ptr().add(column_index);
     KeyColumn {
@@ -92,27 +98,29 @@ unsafe fn describe_column(index: Relation, column_index: usize) -> KeyColumn {
     }
 }
 
-/// Raises 0A000 if storage cannot hold the index.
-pub unsafe fn describe_columns(index: Relation) -> Vec<KeyColumn> {
+/// Returns `IndexLayout::columns` and `IndexLayout::tokens`. Raises 0A000 if storage cannot hold the index.
+pub unsafe fn describe_columns(index: Relation) -> (Vec<KeyColumn>, Option<TokenLayout>) {
     let (definition, method) = (&*(*index).rd_index, (*(*index).rd_rel).relam);
     if definition.indisexclusion {
         raise_unsupported(
             format_args!("the exclusion constraint with {}", describe_index(index)),
             "Use a unique constraint.",
         );
+    } else if let Some(tokens) = TokenLayout::new(index) {
+        return (Vec::new(), Some(tokens));
     } else if method != pg_sys::BTREE_AM_OID {
         let method = std::ffi::CStr::from_ptr(pg_sys::get_am_name(method)).to_string_lossy();
         raise_unsupported(
             format_args!("{} with the access method {method}", describe_index(index)),
-            "Use a btree index.",
+            "Use a btree, GIN or hash index.",
         );
     }
-    (0..definition.indnkeyatts as usize).map(|column| describe_column(index, column)).collect()
+    ((0..definition.indnkeyatts as usize).map(|column| describe_column(index, column)).collect(), None)
 }
 
 impl IndexLayout {
     pub unsafe fn new(index: Relation) -> Self {
-        let (definition, columns) = (&*(*index).rd_index, describe_columns(index));
+        let (definition, (columns, tokens)) = (&*(*index).rd_index, describe_columns(index));
         let expression_lists = [pg_sys::RelationGetIndexExpressions(index), pg_sys::RelationGetIndexPredicate(index)];
         let mut attributes = std::ptr::null_mut();
         expression_lists.iter().for_each(|list| pg_sys::pull_varattnos(list.cast(), 1, &mut attributes));
@@ -126,12 +134,12 @@ impl IndexLayout {
                 (true, true, false) => IndexKind::Unique,
                 (true, true, true) => IndexKind::RowKey,
             },
-            referenced_columns: columns
-                .iter()
-                .filter_map(|column| column.position.map(Some))
+            referenced_columns: (definition.indkey.values.as_slice(definition.indnkeyatts as usize).iter())
+                .filter_map(|&number| (number as usize).checked_sub(1).map(Some))
                 .chain(expression_columns)
                 .collect(),
             columns,
+            tokens,
             are_nulls_distinct: !definition.indnullsnotdistinct,
             is_complete: definition.indisvalid,
             has_reverse_entries: super::reverse_entries::needs_reverse_entries(index),

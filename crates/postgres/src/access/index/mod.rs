@@ -1,6 +1,6 @@
-//! The index access method of stored tables, which runs under the name `btree`.
+//! The index access methods of stored tables, which run under the names `btree`, `gin` and `hash`.
 //!
-//! `bthandler` is replaced by a handler whose entry points first bind the index to its real routine: ours if its table
+//! Each handler is replaced by one whose entry points first bind the index to its real routine: ours if its table
 //! is stored, and otherwise PostgreSQL's. Binding overwrites the relation's private copy of the routine, so later calls
 //! cost nothing extra.
 
@@ -8,6 +8,7 @@ mod backfill;
 mod bounds;
 mod build;
 mod conflicts;
+pub mod inverted;
 mod layout;
 mod point_scan;
 mod projection;
@@ -18,7 +19,7 @@ mod violation;
 mod write;
 
 use std::cell::OnceCell;
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, IndexAmRoutine, IndexBulkDeleteResult, IndexVacuumInfo, Relation};
@@ -36,35 +37,50 @@ pub use self::write::{delete_entries, skip_insertions};
 use crate::access::relation;
 use crate::pg::builtin::{self, BuiltinFunction};
 use crate::pg::error::OrRaise;
-use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
 
-static BTREE_HANDLER: BackendLocal<OnceCell<BuiltinFunction>> = BackendLocal::new(OnceCell::new());
-static BTREE_ROUTINE: BackendLocal<OnceCell<IndexAmRoutine>> = BackendLocal::new(OnceCell::new());
+/// The OID and the C symbol of each replaced handler, and its replacement.
+const HANDLERS: [(u32, &CStr, BuiltinFunction); 3] = [
+    (pg_sys::F_BTHANDLER, c"bthandler", create_routine::<0>),
+    (pg_sys::F_GINHANDLER, c"ginhandler", create_routine::<1>),
+    (pg_sys::F_HASHHANDLER, c"hashhandler", create_routine::<2>),
+];
+
+/// PostgreSQL's own handler, and the routine that it returns.
+type OriginalMethod = (OnceCell<BuiltinFunction>, OnceCell<IndexAmRoutine>);
+
+/// In the order of `HANDLERS`.
+static ORIGINAL_METHODS: BackendLocal<[OriginalMethod; HANDLERS.len()]> =
+    BackendLocal::new([const { (OnceCell::new(), OnceCell::new()) }; HANDLERS.len()]);
 
 pub fn install_hooks() {
-    BTREE_HANDLER.get_or_init(|| builtin::replace_function(pg_sys::F_BTHANDLER, c"bthandler", handle_btree).or_raise());
+    for ((oid, name, replacement), (handler, _)) in HANDLERS.into_iter().zip(ORIGINAL_METHODS.iter()) {
+        handler.get_or_init(|| builtin::replace_function(oid, name, replacement).or_raise());
+    }
 }
 
-#[pg_guard]
-unsafe extern "C-unwind" fn handle_btree(call: pg_sys::FunctionCallInfo) -> Datum {
-    let handler = *BTREE_HANDLER.get().expect("the handler is saved when it is replaced");
-    let routine = ffi::call_guarded!(handler(call)).cast_mut_ptr::<IndexAmRoutine>();
+/// Owns nothing that needs dropping, so an error may jump over it.
+unsafe extern "C-unwind" fn create_routine<const METHOD: usize>(call: pg_sys::FunctionCallInfo) -> Datum {
+    let (handler, original) = &ORIGINAL_METHODS[METHOD];
+    let routine =
+        handler.get().expect("the handler is saved when it is replaced")(call).cast_mut_ptr::<IndexAmRoutine>();
+    let original = *original.get_or_init(|| *routine);
     *routine = IndexAmRoutine {
-        ambuild: Some(dispatch_build),
-        aminsert: Some(dispatch_insert),
-        ambulkdelete: Some(dispatch_bulk_delete),
-        amvacuumcleanup: Some(dispatch_cleanup),
-        amgettreeheight: Some(dispatch_tree_height),
-        ambeginscan: Some(dispatch_begin_scan),
-        ..*BTREE_ROUTINE.get_or_init(|| *routine)
+        ambuild: Some(dispatch_build::<METHOD>),
+        aminsert: Some(dispatch_insert::<METHOD>),
+        ambulkdelete: Some(dispatch_bulk_delete::<METHOD>),
+        amvacuumcleanup: Some(dispatch_cleanup::<METHOD>),
+        amgettreeheight: original.amgettreeheight.and(Some(dispatch_tree_height::<METHOD>)),
+        ambeginscan: Some(dispatch_begin_scan::<METHOD>),
+        ..original
     };
     routine.into()
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn bind_routine(index: Relation) -> *const IndexAmRoutine {
-    let btree = *BTREE_ROUTINE.get().expect("an index has been through the handler");
+unsafe extern "C-unwind" fn bind_routine(index: Relation, method: usize) -> *const IndexAmRoutine {
+    let original = *ORIGINAL_METHODS[method].1.get().expect("an index has been through the handler");
+    let is_inverted = inverted::is_inverted_method((*(*index).rd_rel).relam);
     let routine = if relation::is_stored(index) {
         IndexAmRoutine {
             ambuild: Some(build::build_index),
@@ -75,19 +91,19 @@ unsafe extern "C-unwind" fn bind_routine(index: Relation) -> *const IndexAmRouti
             amcanreturn: None,
             ambeginscan: Some(scan::begin_scan),
             amrescan: Some(scan::restart_scan),
-            amgettuple: Some(scan::advance_scan),
+            amgettuple: if is_inverted { None } else { Some(scan::advance_scan) },
             amendscan: Some(scan::end_scan),
-            amgetbitmap: Some(scan::add_bitmap_branch),
+            amgetbitmap: Some(if is_inverted { inverted::add_bitmap_branch } else { scan::add_bitmap_branch }),
             ammarkpos: None,
             amrestrpos: None,
             amcanparallel: false,
             amcanbuildparallel: false,
             // Predicate locks would be local to this node. Storage validates SERIALIZABLE reads instead.
             ampredlocks: true,
-            ..btree
+            ..original
         }
     } else {
-        btree
+        original
     };
     *(*index).rd_indam = routine;
     (*index).rd_indam
@@ -97,8 +113,8 @@ unsafe extern "C-unwind" fn bind_routine(index: Relation) -> *const IndexAmRouti
 /// an error may jump over it.
 macro_rules! define_dispatcher {
     ($name:ident => $field:ident($($argument:ident: $type:ty),*) -> $output:ty, $index:expr) => {
-        unsafe extern "C-unwind" fn $name($($argument: $type),*) -> $output {
-            (*bind_routine($index)).$field.expect("both routines define this entry point")($($argument),*)
+        unsafe extern "C-unwind" fn $name<const METHOD: usize>($($argument: $type),*) -> $output {
+            (*bind_routine($index, METHOD)).$field.expect("both routines define this entry point")($($argument),*)
         }
     };
 }

@@ -82,19 +82,27 @@ pub unsafe extern "C-unwind" fn end_scan(descriptor: IndexScanDesc) {
     pg_sys::pfree((*descriptor).opaque);
 }
 
-unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData, table: Relation) -> IndexScan {
-    let layout = relation::get_layout(table);
-    let index = layout.get_index((*descriptor.indexRelation).rd_id).clone();
-    let conditions = match descriptor.numberOfKeys {
+pub(super) unsafe fn get_conditions<'a>(descriptor: &pg_sys::IndexScanDescData) -> &'a [pg_sys::ScanKeyData] {
+    match descriptor.numberOfKeys {
         0 => &[],
         count => std::slice::from_raw_parts(descriptor.keyData, count as usize),
-    };
-    let bounds::Bounds { keys, needs_recheck } = bounds::compute_bounds(descriptor.indexRelation, &index, conditions);
-    descriptor.xs_recheck = needs_recheck;
+    }
+}
+
+pub(super) unsafe fn count_search(descriptor: &mut pg_sys::IndexScanDescData) {
     ffi::count_scan(descriptor.indexRelation);
     if let Some(instrumentation) = descriptor.instrument.as_mut() {
         instrumentation.nsearches += 1;
     }
+}
+
+unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData, table: Relation) -> IndexScan {
+    let layout = relation::get_layout(table);
+    let index = layout.get_index((*descriptor.indexRelation).rd_id).clone();
+    let conditions = get_conditions(descriptor);
+    let bounds::Bounds { keys, needs_recheck } = bounds::compute_bounds(descriptor.indexRelation, &index, conditions);
+    descriptor.xs_recheck = needs_recheck;
+    count_search(descriptor);
     let unique_key =
         (keys.are_points && keys.ranges.len() == 1 && !needs_recheck).then(|| keys.ranges[0].start.clone());
     let mut rows =

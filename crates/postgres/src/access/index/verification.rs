@@ -8,6 +8,7 @@ use waterline_types::Value;
 use waterline_types::schema::REVERSE_ENTRY_PREFIX;
 
 use super::build::visit_rows;
+use super::inverted::TokenLayout;
 use super::layout::{IndexKind, IndexLayout};
 use super::reverse_entries::{build_reverse_key, build_reverse_row};
 use crate::access::relation;
@@ -94,6 +95,14 @@ unsafe fn has_expected_entries(table: Relation, index: Relation, snapshot: Snaps
     let layout: &IndexLayout = table_layout.get_index((*index).rd_id);
     let [mut expected, mut expected_reverse, mut stored, mut stored_reverse]: [EntryDigest; 4] = Default::default();
     visit_rows(table, index, (table_layout.id, snapshot), layout.list_referenced_columns(), |row, values| {
+        if let Some(token_layout) = &layout.tokens {
+            let tokens = token_layout.extract_tokens(index, values);
+            tokens.iter().for_each(|(token, _)| expected.add_entry(&token.build_entry_key(row.key), &[]));
+            if let Some(list) = TokenLayout::encode_token_list(&tokens) {
+                expected_reverse.add_entry(&build_reverse_key(row.key), &build_reverse_row(&list));
+            }
+            return;
+        }
         let key = layout.encode_values(values);
         if layout.kind == IndexKind::RowKey {
             expected.add_entry(key.values.as_bytes(), &[]);
@@ -112,6 +121,8 @@ unsafe fn has_expected_entries(table: Relation, index: Relation, snapshot: Snaps
             match key {
                 [REVERSE_ENTRY_PREFIX] => has_marker = true,
                 [REVERSE_ENTRY_PREFIX, ..] => stored_reverse.add_entry(key, entry.row),
+                // Equal tokens can have different datums, such as those of a NaN.
+                _ if layout.tokens.is_some() => stored.add_entry(key, &[]),
                 _ => stored.add_entry(key, entry.row),
             }
         }

@@ -47,7 +47,9 @@ pub unsafe fn delete_entries<'a>(
     slot::with_slot(table, |slot| {
         slot::store_row(slot, &layout.codec, row.as_row(), handle::get_placeholder(0));
         for index in indexes {
-            if let Some(key) = find_old_key(index, slot, &row.key, command) {
+            if let Some(tokens) = &index.tokens {
+                tokens.delete_entries(index, slot, &row.key, command);
+            } else if let Some(key) = find_old_key(index, slot, &row.key, command) {
                 delete_entry(index, &key, &row.key, command);
             }
         }
@@ -135,6 +137,12 @@ unsafe fn has_remaining_duplicates(table: TableId, index: &IndexLayout, key: &In
     entry_keys.filter(is_remaining).nth(1).is_some()
 }
 
+fn get_write_command(index: &IndexLayout, origin: Origin) -> CommandId {
+    origin.get_command().unwrap_or_else(|| {
+        raise_error(error!(Internal, "index {} got an entry for a row that the transaction did not write", index.id))
+    })
+}
+
 /// Returns false if the entry may be a duplicate, which makes PostgreSQL check it again when the constraint is due,
 /// or repeat the search for a conflict if this is an arbiter index.
 #[pg_guard]
@@ -163,6 +171,11 @@ pub unsafe extern "C-unwind" fn insert_tuple(
     // DROP INDEX CONCURRENTLY withdraws an index while statements have it open.
     let Some(index) = layout.find_index(definition.indexrelid) else { return true };
     let values = Datums { values, null_flags };
+    if let Some(tokens) = &index.tokens {
+        let row = handle::get_handle(*identifier);
+        tokens.insert_entries((index_relation, index), &row.key, values, get_write_command(index, row.origin));
+        return true;
+    }
     let key = index.encode_values(values);
     let is_deferred = index.kind == IndexKind::Deferrable && key.is_constrained;
     if is_recheck {
@@ -172,9 +185,7 @@ pub unsafe extern "C-unwind" fn insert_tuple(
         return true;
     }
     let (origin, entry) = handle::visit_handle(*identifier, |_, row| (row.origin, index.build_entry(&key, row.key)));
-    let Origin::Own { command, .. } = origin else {
-        raise_error(error!(Internal, "index {} got an entry for a row that the transaction did not write", index.id))
-    };
+    let command = get_write_command(index, origin);
     if index.has_reverse_entries {
         let row_key = handle::get_handle(*identifier).key;
         transaction::with(|transaction| {

@@ -186,5 +186,5 @@ pub unsafe extern "C-unwind" fn refuse_index_type(
     _scan: pg_sys::TableScanDesc,
 ) -> f64 {
     crate::access::index::describe_columns(index);
-    unreachable!("a btree index on a stored table is built by `index::build`")
+    unreachable!("a supported index on a stored table is built by `index::build`")
 }

@@ -1,6 +1,7 @@
 //! The SQL functions in the `waterline` schema, and replacements of built-in ones.
 
 pub mod exported_snapshot;
+mod pending_list;
 mod private_wal;
 mod sizes;
 mod transaction_ids;
@@ -44,6 +45,7 @@ unsafe fn verify_index(call: FunctionCallInfo) -> Datum {
 
 pub fn install_hooks() {
     exported_snapshot::install_hooks();
+    pending_list::install_hooks();
     private_wal::install_hooks();
     sizes::install_hooks();
     transaction_ids::install_hooks();

@@ -108,7 +108,10 @@ impl KeyCodec {
             pg_sys::F_BTFLOAT8CMP => Self::Float64,
             pg_sys::F_NUMERIC_CMP => Self::Numeric,
             pg_sys::F_ENUM_CMP => Self::Enum,
-            pg_sys::F_BYTEACMP | pg_sys::F_BTTEXT_PATTERN_CMP => Self::Text { is_ordered: true },
+            pg_sys::F_BYTEACMP
+            | pg_sys::F_BTTEXT_PATTERN_CMP
+            | pg_sys::F_GIN_COMPARE_JSONB
+            | pg_sys::F_GIN_CMP_TSLEXEME => Self::Text { is_ordered: true },
             function @ (pg_sys::F_BTTEXTCMP | pg_sys::F_BPCHARCMP)
                 if get_locale(collation).provider == pg_sys::COLLPROVIDER_ICU =>
             {
@@ -142,14 +145,16 @@ impl KeyCodec {
                 let bound_type = (*range.rngelemtype).type_id;
                 Self::Range(Box::new(Self::new(range.rng_cmp_proc_finfo.fn_oid, bound_type, range.rng_collation)?))
             }
-            _ if CStr::from_ptr(pg_sys::get_func_name(comparison_function)) == c"citext_cmp" => {
-                Self::CaseInsensitiveText { is_ordered: get_collation_order(collation)? }
-            }
-            _ => return None,
+            _ => match CStr::from_ptr(pg_sys::get_func_name(comparison_function)).to_bytes() {
+                b"citext_cmp" => Self::CaseInsensitiveText { is_ordered: get_collation_order(collation)? },
+                b"gin_numeric_cmp" => Self::Numeric,
+                b"gin_enum_cmp" => Self::Enum,
+                _ => return None,
+            },
         })
     }
 
-    unsafe fn for_default_class(type_oid: Oid, collation: Oid) -> Option<Self> {
+    pub unsafe fn for_default_class(type_oid: Oid, collation: Oid) -> Option<Self> {
         let function = (*pg_sys::lookup_type_cache(type_oid, pg_sys::TYPECACHE_CMP_PROC as i32)).cmp_proc;
         (function != Oid::INVALID).then(|| Self::new(function, type_oid, collation))?
     }
