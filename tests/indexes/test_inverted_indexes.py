@@ -91,6 +91,7 @@ def test_statements_and_schema_changes_match_stock(shared_cluster: Cluster) -> N
         "SELECT a.id, count(*) FROM posts a JOIN posts b ON b.tags @> a.tags WHERE a.id < 9 GROUP BY 1",
         "SELECT id FROM posts WHERE tags && '{1}' FOR UPDATE",
         "ALTER TABLE posts ALTER tags TYPE bigint[]",
+        "ALTER INDEX old_posts_tags_idx SET (fastupdate = off)",
         "REINDEX TABLE posts",
         "REINDEX TABLE CONCURRENTLY old_posts",
         "VACUUM FULL posts",
@@ -102,6 +103,14 @@ def test_statements_and_schema_changes_match_stock(shared_cluster: Cluster) -> N
         "MOVE ALL IN reader",
         "MOVE BACKWARD ALL IN reader",
         "COMMIT",
+        """CREATE MATERIALIZED VIEW saved AS TABLE posts;
+            CREATE UNIQUE INDEX ON saved (id); CREATE INDEX ON saved USING gin (tags)""",
+        """DO $$ BEGIN FOR n IN 1..30 LOOP
+            UPDATE posts SET tags = tags[2:] || n % 4 WHERE id = n;
+            INSERT INTO posts SELECT 2000 + n, ARRAY[3, count(*)] FROM posts WHERE tags @> ARRAY[n % 4::bigint];
+            END LOOP; END $$""",
+        "REFRESH MATERIALIZED VIEW CONCURRENTLY saved",
+        "SELECT * FROM saved WHERE tags @> '{3}'",
         "CREATE TEMP TABLE copied (LIKE posts INCLUDING ALL); INSERT INTO copied TABLE posts",
         "SELECT * FROM copied WHERE tags @> '{3}'",
     ]
@@ -163,6 +172,38 @@ def test_concurrent_build_beside_writer(shared_cluster: Cluster, connection: Con
             is_built.set()
         updates.result()
     assert connection.execute("SELECT waterline.verify_index('note_words')").fetchall() == [(True,)]
+
+
+def test_update_writes_only_changed_tokens(shared_cluster: Cluster) -> None:
+    with open_sessions(shared_cluster, 0, 1) as (reader, writer):
+        writer.run_checked("""CREATE TABLE claims (id int PRIMARY KEY, tags int[]);
+            CREATE INDEX ON claims USING gin (tags); INSERT INTO claims VALUES (1, '{1,2}')""")
+        reader.run_checked("BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL enable_seqscan = off")
+        assert reader.run("SELECT FROM claims WHERE tags @> '{1,5}'") == "SELECT 0"
+        writer.run_checked("UPDATE claims SET tags = '{1,3}' WHERE id = 1")
+        reader.run_checked("INSERT INTO claims VALUES (2, '{9}')")
+        # A write of token 1 would be a conflict.
+        assert reader.run("COMMIT") == "COMMIT"
+
+
+def test_rule_finds_own_write_above_snapshot(shared_cluster: Cluster) -> None:
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked("""CREATE TABLE claims (id int PRIMARY KEY, tags int[]);
+            CREATE INDEX ON claims USING gin (tags); INSERT INTO claims VALUES (1, '{1}'), (2, '{2,3}');
+            CREATE TABLE requests (id int); SET enable_seqscan = off;
+            CREATE RULE tag_claim AS ON INSERT TO requests DO INSTEAD (
+                UPDATE claims SET tags = tags || 3 WHERE id = NEW.id;
+                UPDATE claims SET tags = tags || 4 WHERE tags @> '{2,3}')""")
+        second.run_checked("BEGIN; UPDATE claims SET tags = '{2}' WHERE id = 1")
+        insertion = first.start_blocked("INSERT INTO requests VALUES (1)")
+        second.run_checked("COMMIT")
+        assert insertion.result().sqlstate is None
+        assert first.start("SELECT tags FROM claims").result().rows == [(b"{2,3,4}",)] * 2
+
+
+def test_token_type_without_encoding_is_refused(connection: Connection) -> None:
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="on type tsvector with this operator class"):
+        connection.execute("CREATE INDEX CONCURRENTLY ON articles USING gin ((ARRAY[words]))")
 
 
 def test_replaced_function_is_detected_and_leaves_no_entries(connection: Connection) -> None:

@@ -1,5 +1,6 @@
 """Searches of GIN and hash indexes return the same rows as on stock PostgreSQL."""
 
+import random
 from collections.abc import Iterator
 
 import pytest
@@ -154,3 +155,49 @@ def test_searches_match_stock(shared_cluster: Cluster, oracle: Oracle, definitio
     for query in queries:
         oracle.check_on_all_nodes(query)
     assert oracle.stored.execute("SELECT waterline.verify_index('searched')").fetchall() == [(True,)]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "(n - 9)::smallint",
+        "CASE n WHEN 1 THEN 'NaN' WHEN 2 THEN '-Infinity' ELSE n - 9.5::real END::real",
+        "(n - 9)::money",
+        "date '2000-01-09' - n",
+        "('03:00+' || n % 12)::timetz",
+        "('10.0.0.' || n || '/' || n)::inet",
+        "md5(n::text)::uuid",
+        "n::text::name",
+        "n::char(4)",
+        "n::text::bytea",
+        "n::bit(5)",
+        "n % 2 = 0",
+    ],
+)
+def test_scalar_ranges_match_stock(oracle: Oracle, value: str) -> None:
+    oracle.check_statements(
+        "ROLLBACK; DROP TABLE IF EXISTS scalars",
+        f"CREATE TABLE scalars AS SELECT n, {value} AS value FROM generate_series(1, 20) n",
+        "CREATE INDEX ON scalars USING gin (value)",
+        *(
+            f"SELECT n, (SELECT sum(b.n) FROM scalars b WHERE b.value {operator} a.value) FROM scalars a"
+            for operator in ("<", "<=", "=", ">=", ">")
+        ),
+    )
+
+
+def test_random_text_searches_match_stock(oracle: Oracle) -> None:
+    generator = random.Random(1)
+
+    def generate_query(depth: int) -> str:
+        if depth == 0 or generator.random() < 0.2:
+            word = f"{generator.choice('abcde')}{generator.randrange(4)}"
+            return generator.choice(["", "", "", "!"]) + word + generator.choice(["", "", ":*"])
+        return f"({generate_query(depth - 1)} {generator.choice('&&|')} {generate_query(depth - 1)})"
+
+    oracle.check_statements(
+        "ROLLBACK; CREATE TABLE texts (id text PRIMARY KEY, words tsvector); CREATE INDEX ON texts USING gin (words)",
+        """INSERT INTO texts SELECT n, format('a%s b%s c%s d%s e%s', n % 2, n % 7, n % 301, n / 3000, n)::tsvector
+            FROM generate_series(1, 12000) n""",
+        *(f"SELECT count(*), sum(id::int) FROM texts WHERE words @@ '{generate_query(3)}'" for _ in range(100)),
+    )

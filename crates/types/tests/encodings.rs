@@ -6,7 +6,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use waterline_types::key::{decode_first_int, skip_components, split_first_component};
+use waterline_types::key::{decode_first_bytes, decode_first_int, skip_components, split_first_component};
 use waterline_types::{
     KeyBuilder, KeyRange, Lsn, Replaced, RowBuilder, RowReader, ShardId, SortOrder, TableId, Value, Write, WriteBatch,
 };
@@ -55,6 +55,13 @@ proptest! {
         let order = SortOrder { is_descending, has_nulls_first: false };
         let key = KeyBuilder::new().push_int(value, order).push_null(order).to_bytes();
         prop_assert_eq!(decode_first_int(&key), (!is_descending).then_some(value));
+    }
+
+    #[test]
+    fn only_an_ascending_byte_string_is_decoded(value in vec(prop_oneof![0..3_u8, any::<u8>()], 0..8), is_descending: bool) {
+        let order = SortOrder { is_descending, has_nulls_first: false };
+        let key = KeyBuilder::new().push_bytes(&value, order).push_null(order).to_bytes();
+        prop_assert_eq!(decode_first_bytes(&key), (!is_descending).then_some(value));
     }
 
     #[test]

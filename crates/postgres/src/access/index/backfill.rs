@@ -109,7 +109,8 @@ impl Backfill {
             self.visit_rows(keys, &rows, |row_key, values| {
                 if result.is_ok() {
                     let tokens = token_layout.extract_tokens(self.index, values);
-                    result = self.layout.write_tokens(storage, row_key, &tokens, Replaced::Unknown, COMMAND);
+                    result =
+                        self.layout.write_tokens(storage, (row_key, &tokens), |_| true, Replaced::Unknown, COMMAND);
                 }
             });
             return result.and_then(|()| block_on(storage.commit(ddl::get_schema_lsn())).map(drop));

@@ -33,7 +33,7 @@ pub use self::projection::KeyProjection;
 pub use self::scan::{FetchDescriptor, fetch_row, get_slot_scan};
 pub use self::verification::verify_index;
 pub use self::violation::{find_relation_oid, insert_unique_key, raise_deferred_violation};
-pub use self::write::{delete_entries, skip_insertions};
+pub use self::write::{delete_entries, skip_insertions, try_update_entries};
 use crate::access::relation;
 use crate::pg::builtin::{self, BuiltinFunction};
 use crate::pg::error::OrRaise;

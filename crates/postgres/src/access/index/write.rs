@@ -48,12 +48,29 @@ pub unsafe fn delete_entries<'a>(
         slot::store_row(slot, &layout.codec, row.as_row(), handle::get_placeholder(0));
         for index in indexes {
             if let Some(tokens) = &index.tokens {
-                tokens.delete_entries(index, slot, &row.key, command);
+                tokens.replace_entries(index, (slot, None), &row.key, command);
             } else if let Some(key) = find_old_key(index, slot, &row.key, command) {
                 delete_entry(index, &key, &row.key, command);
             }
         }
     });
+}
+
+/// Changes the entries of the locked `old_row` in an inverted `index` to those of its next version, which is in `new_slot`
+/// and has the same key. Returns false if the caller must delete and insert the entries instead.
+pub unsafe fn try_update_entries(
+    table: Relation,
+    index: &IndexLayout,
+    old_row: &Handle,
+    new_slot: *mut pg_sys::TupleTableSlot,
+    command: CommandId,
+) -> bool {
+    let Some(tokens) = index.tokens.as_ref().filter(|_| index.is_complete) else { return false };
+    slot::with_slot(table, |old_slot| {
+        slot::store_row(old_slot, &relation::get_layout(table).codec, old_row.as_row(), handle::get_placeholder(0));
+        tokens.replace_entries(index, (old_slot, Some(new_slot)), &old_row.key, command);
+    });
+    true
 }
 
 /// Returns the key of the entry of the locked row in `slot`, if it has one, and deletes its reverse entry.

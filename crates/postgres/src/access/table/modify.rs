@@ -307,12 +307,12 @@ pub unsafe extern "C-unwind" fn update_row(
         return outcome.report(old_identifier, failure);
     }
 
-    let (changed_indexes, unchanged_indexes): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) = layout
-        .secondary_indexes
-        .iter()
-        .map(|index| &**index)
-        .partition(|index| new_key.is_some() || changes.affects_index(index));
-    index::delete_entries(table, &layout, changed_indexes.iter().copied(), &old, command);
+    let (outdated_indexes, current_indexes): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
+        layout.secondary_indexes.iter().map(|index| &**index).partition(|index| {
+            new_key.is_some()
+                || changes.affects_index(index) && !index::try_update_entries(table, index, &old, slot, command)
+        });
+    index::delete_entries(table, &layout, outdated_indexes.iter().copied(), &old, command);
     let mut original_key = None;
     if let Some(new_key) = &new_key {
         replace_version(&old, None, command);
@@ -330,10 +330,10 @@ pub unsafe extern "C-unwind" fn update_row(
     if let Some(slot) = slot::as_row_slot(slot) {
         slot.xmax = xmax;
     }
-    if !changed_indexes.is_empty() {
-        index::skip_insertions((*slot).tts_tid, unchanged_indexes.iter().map(|index| index.oid));
+    if !outdated_indexes.is_empty() {
+        index::skip_insertions((*slot).tts_tid, current_indexes.iter().map(|index| index.oid));
         *index_updates = TU_UpdateIndexes::TU_All;
     }
-    pg_sys::pgstat_count_heap_update(table, changed_indexes.is_empty(), false);
+    pg_sys::pgstat_count_heap_update(table, !changes_index, false);
     TM_Result::TM_Ok
 }

@@ -111,16 +111,26 @@ impl Search {
         candidates
     }
 
-    /// Reads on in each term whose postings do not reach beyond the position.
+    /// Reads on in each term whose postings do not reach beyond the position. Required terms that run low share the
+    /// request, or each would end a window of its own.
     unsafe fn refill_postings(&mut self) {
-        let drained_terms = (0..self.postings.len()).filter(|&term| self.postings[term].known_end <= self.position);
-        let reads = drained_terms.map(|term| {
-            // The size of a partial match is unknown until its last entry, so it keeps pace with the required terms.
-            let is_partial = matches!(self.query.terms[term], Term::Partial(_));
-            let is_large = is_partial || self.required_terms.binary_search(&term).is_ok();
-            (term, if is_large { self.batch_size } else { MIN_BATCH_ENTRIES })
+        let batch_size = self.limit_batch_size(self.batch_size);
+        let reads = self.postings.iter().enumerate().filter_map(|(term, postings)| {
+            let is_drained = postings.known_end <= self.position;
+            let is_low = postings.row_keys.len() < batch_size / 2 && postings.known_end < KeyRange::ALL.end;
+            match self.query.terms[term] {
+                // Its size is unknown until its last entry, so it is read as fast as the required terms.
+                Term::Partial(_) => is_drained.then_some((term, batch_size)),
+                _ if self.required_terms.binary_search(&term).is_ok() => is_low.then_some((term, batch_size)),
+                _ => is_drained.then_some((term, MIN_BATCH_ENTRIES)),
+            }
         });
         self.read_postings(&reads.collect::<Vec<_>>());
+    }
+
+    fn limit_batch_size(&self, entry_count: usize) -> usize {
+        let term_share = MAX_TOTAL_BATCH_ENTRIES / self.postings.len().max(1);
+        entry_count.min(term_share).clamp(MIN_BATCH_ENTRIES, MAX_BATCH_ENTRIES)
     }
 
     /// Returns the length of the shortest prefix of `ranked_terms` of which every matching row has a term.
@@ -177,8 +187,7 @@ impl Search {
     /// Each of `reads` is a term and the number of entries to read.
     unsafe fn read_postings(&mut self, reads: &[(usize, usize)]) {
         let terms = &self.query.terms;
-        let max_batch_size = (MAX_TOTAL_BATCH_ENTRIES / terms.len().max(1)).min(MAX_BATCH_ENTRIES);
-        let limit_count = |count: usize| count.min(max_batch_size).max(MIN_BATCH_ENTRIES);
+        let reads: Vec<_> = reads.iter().map(|&(term, count)| (term, self.limit_batch_size(count))).collect();
         let partial_count = terms.iter().filter(|term| matches!(term, Term::Partial(_))).count();
         let max_bytes =
             pg_sys::get_hash_memory_limit().saturating_mul(PARTIAL_MATCH_MEMORY_FACTOR) / partial_count.max(1);
@@ -187,14 +196,14 @@ impl Search {
             let mut scans = OpenScans(Vec::new());
             for &(term, count) in reads {
                 let range = self.postings[term].get_unread_range(&terms[term]);
-                let options = ScanOptions { row_count_hint: Some(limit_count(count) as u32), ..ScanOptions::default() };
+                let options = ScanOptions { row_count_hint: Some(count as u32), ..ScanOptions::default() };
                 scans.0.push(transaction::with(|each| Ok(each.open_scan(self.index, range, self.snapshot, options))));
             }
             transaction::with(|transaction| block_on(transaction.start_scans(&mut scans.0)));
             for (scan, &(term, count)) in scans.0.iter_mut().zip(reads) {
-                let entries = read_entries(scan, limit_count(count));
+                let entries = read_entries(scan, count);
                 self.entry_count += entries.len();
-                self.postings[term].add_entries(&terms[term], &entries, entries.len() < limit_count(count), max_bytes);
+                self.postings[term].add_entries(&terms[term], &entries, entries.len() < count, max_bytes);
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Writes and deletes the entries of a row. The row's lock protects them, so writers of one token never wait for each other.
 
+use std::collections::BTreeSet;
+
 use pgrx::pg_sys::{Relation, TupleTableSlot};
 use waterline_transaction::CommandId;
 use waterline_types::{Replaced, Result, varint};
@@ -27,42 +29,48 @@ impl TokenLayout {
         command: CommandId,
     ) {
         let tokens = self.extract_tokens(index_relation, values);
-        transaction::with(|transaction| index.write_tokens(transaction, row_key, &tokens, Replaced::Nothing, command));
+        transaction::with(|transaction| {
+            index.write_tokens(transaction, (row_key, &tokens), |_| true, Replaced::Nothing, command)
+        });
     }
 
-    /// Deletes the entries of the locked row in `slot`.
-    pub unsafe fn delete_entries(
+    /// Deletes the entries of the locked row in `old_slot`. With `new_slot`, which holds its next version under the same key,
+    /// replaces them by those of that version instead. Tokens that both versions have are not written.
+    pub unsafe fn replace_entries(
         &self,
         index: &IndexLayout,
-        slot: *mut TupleTableSlot,
+        (old_slot, new_slot): (*mut TupleTableSlot, Option<*mut TupleTableSlot>),
         row_key: &[u8],
         command: CommandId,
     ) {
-        let tokens: Vec<Token> = if index.has_reverse_entries {
+        let index_relation = relation::open_relation(index.oid);
+        let slots = [Some(old_slot).filter(|_| !index.has_reverse_entries), new_slot];
+        let [computed_tokens, new_tokens] = Evaluator::with(index_relation.as_ptr(), |evaluator| {
+            let extract_tokens = |values| self.extract_tokens(index_relation.as_ptr(), values);
+            slots.map(|slot| slot.and_then(|slot| evaluator.with_values(slot, extract_tokens)).unwrap_or_default())
+        });
+        let mut old_tokens: BTreeSet<_> = computed_tokens.into_iter().map(|(token, _)| token).collect();
+        if index.has_reverse_entries {
             let list = index.take_reverse_entry(row_key, command).unwrap_or_default();
             let mut input = &list[..];
-            std::iter::from_fn(|| Some(Token(varint::read_bytes(&mut input)?.to_vec()))).collect()
-        } else {
-            let index_relation = relation::open_relation(index.oid);
-            let tokens = Evaluator::with(index_relation.as_ptr(), |evaluator| {
-                evaluator.with_values(slot, |values| self.extract_tokens(index_relation.as_ptr(), values))
-            });
-            tokens.into_iter().flatten().map(|(token, _)| token).collect()
-        };
+            old_tokens.extend(std::iter::from_fn(|| Some(Token(varint::read_bytes(&mut input)?.to_vec()))));
+        }
         transaction::with(|transaction| {
-            let mut keys = tokens.iter().map(|token| token.build_entry_key(row_key));
+            let is_missing = |token: &Token| !old_tokens.remove(token);
+            index.write_tokens(transaction, (row_key, &new_tokens), is_missing, Replaced::Nothing, command)?;
+            let mut keys = old_tokens.iter().map(|token| token.build_entry_key(row_key));
             keys.try_for_each(|key| transaction.write(index.id, key, Replaced::Unknown, None, command))
         });
     }
 }
 
 impl IndexLayout {
-    /// Writes the entries for the `tokens` of a locked row, and its reverse entry.
+    /// Writes the reverse entry of a locked row, and the entries of those of its `tokens` that satisfy `is_missing`.
     pub fn write_tokens(
         &self,
         transaction: &mut StorageTransaction,
-        row_key: &[u8],
-        tokens: &[(Token, Vec<u8>)],
+        (row_key, tokens): (&[u8], &[(Token, Vec<u8>)]),
+        mut is_missing: impl FnMut(&Token) -> bool,
         replaced: Replaced,
         command: CommandId,
     ) -> Result<()> {
@@ -71,7 +79,7 @@ impl IndexLayout {
         {
             self.write_reverse_entry(transaction, row_key, &list, Replaced::Nothing, command)?;
         }
-        tokens.iter().try_for_each(|(token, row)| {
+        tokens.iter().filter(|(token, _)| is_missing(token)).try_for_each(|(token, row)| {
             transaction.write(self.id, &token.build_entry_key(row_key)[..], replaced, Some(row), command)
         })
     }
