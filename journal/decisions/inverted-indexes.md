@@ -46,3 +46,5 @@ queries in ms, before the change to refills. The `jsonb_path_ops` index has 4 to
 | No index (3 queries) | 1 | | 1,330, 1,798 | 828, 925 |
 
 Building the 4 million entries took 7 s and a backend of at most 85 MB. They take 12.8 MB in column files.
+
+Unmodified Saleor 3.24.0-a.0 applied its 1,475 migrations, and `waterline.verify_index` accepted its 93 GIN indexes.

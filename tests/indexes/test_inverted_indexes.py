@@ -8,6 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from harness.bulk import count_file_transfers
 from harness.cluster import Cluster
 from harness.engines import Row
 from harness.oracle import Oracle, run_statement
@@ -216,6 +217,28 @@ def test_replaced_function_is_detected_and_leaves_no_entries(connection: Connect
     assert run_statement(connection, verification).rows == [(b"f",)]
     connection.execute("DELETE FROM computed WHERE id > 5; UPDATE computed SET id = id + 1")
     assert run_statement(connection, verification).rows == [(b"t",)]
+
+
+@pytest.mark.parametrize("method", ["copy", "load"])
+def test_bulk_load_fills_indexes(shared_cluster: Cluster, tmp_path: Path, method: str) -> None:
+    table, input_path = f"bulk_{method}", tmp_path / "rows.csv"
+    input_path.write_text("".join(f'{number},"{{{number % 10},-1}}",w{number % 7}\n' for number in range(7000)))
+    shared_cluster.query(f"""CREATE TABLE {table} (id int PRIMARY KEY, tags int[], body text);
+        CREATE INDEX ON {table} USING gin (tags); CREATE INDEX ON {table} USING gin (to_tsvector('simple', body))""")
+    if method == "load":
+        shared_cluster.run_command("load", table, input_path)
+    else:
+        transfer_count = count_file_transfers(shared_cluster)
+        shared_cluster.run_psql(
+            "-c", "SET waterline.bulk_load_threshold = 0", "-c", f"\\copy {table} FROM '{input_path}' CSV"
+        )
+        assert count_file_transfers(shared_cluster) > transfer_count
+    with shared_cluster.connect_postgres(1) as connection:
+        connection.execute(f"SET enable_seqscan = off; DELETE FROM {table} WHERE id < 70".encode())
+        for condition, row_count in ("tags @> '{3,-1}'", 693), ("to_tsvector('simple', body) @@ 'w3'", 990):
+            assert connection.execute(f"SELECT id FROM {table} WHERE {condition}".encode()).rowcount == row_count
+        verification = f"SELECT waterline.verify_index(indexrelid) FROM pg_index WHERE indrelid = '{table}'::regclass"
+        assert connection.execute(verification.encode()).fetchall() == [(True,)] * 3
 
 
 def test_dump_restores_and_verifies(shared_cluster: Cluster, connection: Connection, tmp_path: Path) -> None:
