@@ -44,6 +44,9 @@ A holder of a table lock now needs a backend for its next statement, and its wai
 `pgbench -M prepared` with more clients than backends, if its blocks could not detach: one of them kept the reserve while `PQprepare` blocked its thread. So a block
 takes the reserve only while most backends are busy, and REPEATABLE READ keeps its backend from BEGIN on.
 
+A block's first statement once left its locks listed, if its validation failed and its second attempt raised an error. That attempt resumed nothing, so its backend
+did not know of the list, and DDL waited for an idle session. The gateway now clears it.
+
 ## What moves, and what does not
 
 - **Command ids** are kept by counting up again, so that write records are copied as bytes.

@@ -134,6 +134,14 @@ def test_error_fails_the_block_and_releases_its_locks(sessions: list[Session], s
     assert block.run("COMMIT") == "ROLLBACK"
 
 
+def test_repeated_first_statement_leaves_no_table_lock(sessions: list[Session]):
+    block, other, _ = sessions
+    run_detached(block, "BEGIN")
+    assert block.run("INSERT INTO items VALUES (2, 0)") == "23505"
+    block.run_checked("ROLLBACK")
+    other.run_checked("BEGIN; LOCK items NOWAIT; COMMIT")
+
+
 @pytest.mark.parametrize("session_index", [1, 2])
 @pytest.mark.parametrize(
     "statement", ["ALTER TABLE items ADD note text", "CREATE INDEX CONCURRENTLY ON items (quantity)"]

@@ -68,6 +68,10 @@ impl PooledSession {
                 // If this fails, the locks are held until the block ends, which is safe.
                 let _ = Box::pin(self.channel.execute(release)).await;
             }
+            // The next attempt resumes no block, so its backend would not clear the slot.
+            if self.state.block.is_none() {
+                self.release_block();
+            }
         }
         result.map(drop)
     }
