@@ -134,6 +134,8 @@ CASES: list[tuple[str, list[Values]]] = [
     ("SELECT {}::timestamptz = now()", [["2020-01-01"], ["now"], ["now"]]),
     ("SELECT {}::timestamp(9) AS " + "long" * 20, [["2020-01-01"], ["2021-01-01"]]),
     ("SELECT current_query(), {} /* 1 */ -- '\n;", [[1], [22]]),
+    ("SELECT * FROM generate_series({}::int, {}::int + 1)", [[1, 2], [3, 5], [1, 2**31 - 1]]),
+    ("SELECT * FROM unnest({}::int[])", [["{1}"], ["{2,3}"]]),
     ("SELECT {} INTO copies", [[1], [2]]),
     ("SELECT missing, {} FROM items", [[1], [22]]),
     ("SELECT {} FROM WHERE", [[1], [22]]),

@@ -28,6 +28,8 @@ pub struct Folding {
 
 struct Analysis {
     folding: Folding,
+    /// Compiled after the traversal, because an error inside that would bypass the caller's error handling.
+    calls: Vec<*mut Node>,
     /// The current node is a whole column value, or an argument of a function that is not strict.
     accepts_null: bool,
 }
@@ -43,6 +45,7 @@ unsafe fn is_foldable(expression: *mut Node) -> bool {
         is_constant &= match (*node).type_ {
             T_Param => (*node.cast::<pg_sys::Param>()).paramkind == pg_sys::ParamKind::PARAM_EXTERN,
             T_Const | T_List => true,
+            NodeTag::T_FuncExpr => !(*node.cast::<pg_sys::FuncExpr>()).funcretset,
             tag => is_scalar_expression(tag) && !matches!(tag, T_CoerceToDomain | T_CollateExpr),
         }
     });
@@ -92,7 +95,7 @@ impl Analysis {
             _ => has_call = true,
         });
         if has_call {
-            self.folding.calls.push(pg_sys::ExecInitExpr(expression.cast(), std::ptr::null_mut()));
+            self.calls.push(expression);
         }
     }
 }
@@ -127,7 +130,7 @@ unsafe extern "C-unwind" fn needs_values(node: *mut Node, context: *mut c_void) 
 impl Folding {
     /// `nodes` are those of a generic plan. Returns `None` if its statement must be planned with the values.
     pub unsafe fn analyze(nodes: &[PlanNode]) -> Option<Self> {
-        let mut analysis = Analysis { folding: Self::default(), accepts_null: true };
+        let mut analysis = Analysis { folding: Self::default(), calls: Vec::new(), accepts_null: true };
         for node in nodes {
             let is_gated = (*node.plan).type_ == NodeTag::T_Result
                 && ffi::iter_pointers((*node.plan.cast::<pg_sys::Result>()).resconstantqual.cast())
@@ -136,7 +139,9 @@ impl Folding {
                 return None;
             }
         }
-        if !analysis.folding.calls.is_empty() {
+        if !analysis.calls.is_empty() {
+            let compile_call = |call: *mut Node| pg_sys::ExecInitExpr(call.cast(), std::ptr::null_mut());
+            analysis.folding.calls = analysis.calls.into_iter().map(compile_call).collect();
             analysis.folding.call_context = pg_sys::CreateStandaloneExprContext();
         }
         Some(analysis.folding)
