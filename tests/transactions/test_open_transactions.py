@@ -12,7 +12,7 @@ import pyarrow.parquet
 import pytest
 
 from harness import ENGINES
-from harness.bulk import disable_bulk_loads
+from harness.bulk import count_file_transfers
 from harness.sessions import get_process_id
 
 SCHEMA = """
@@ -168,8 +168,8 @@ def test_large_transaction_commits_in_bounded_memory(start_cluster, is_full_size
     assert row_count * repeat_count * 32 > budget_bytes
     roles = ("compute", "log", "pageserver", "transcoder", "compactor", "metadata", "object-store")
     cluster = start_cluster({f"{role}.memory_budget": budget_bytes for role in roles})
-    if path == "intents":
-        disable_bulk_loads(cluster)
+    if path == "files":
+        cluster.query("ALTER DATABASE postgres SET waterline.bulk_load_threshold = '64MB'")
     cluster.query("CREATE TABLE items (id bigint PRIMARY KEY, padding text NOT NULL)")
 
     stop_event = threading.Event()
@@ -187,6 +187,7 @@ def test_large_transaction_commits_in_bounded_memory(start_cluster, is_full_size
     print({name: f"{byte_count // MIB} MiB" for name, byte_count in peak_bytes.items()})
 
     assert {name: byte_count // MIB for name, byte_count in peak_bytes.items() if byte_count > budget_bytes} == {}
+    assert count_file_transfers(cluster) == (1 if path == "files" else 0)
     for engine in ENGINES:
         expected_row = (row_count, row_count * (row_count + 1) // 2)
         assert cluster.query("SELECT count(*), sum(id) FROM items", engine) == [expected_row]

@@ -10,7 +10,6 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.bulk import disable_bulk_loads
 
 FOLLOWER_FILE_SYSTEM_MIB = 80
 RECOVERY_TIMEOUT_SECONDS = 45
@@ -41,7 +40,6 @@ def insert_on_small_followers(cluster, row_count, row_bytes):
                 cluster.run_command("hand-over", leader)
                 timer.join()
         assert cluster.get_leader() == "log-0"
-        disable_bulk_loads(cluster)
         cluster.query("CREATE TABLE attachments (content bytea)")
 
         with (

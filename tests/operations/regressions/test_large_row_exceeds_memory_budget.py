@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.bulk import disable_bulk_loads
 from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
 XFAIL_REASON = (
@@ -15,7 +14,6 @@ ROLES = ("log", "pageserver", "transcoder")
 
 def check_peak_memory(start_cluster, row_mib: int) -> None:
     cluster = start_cluster({f"{role}.memory_budget": f"{BUDGET_MIB}MiB" for role in ROLES}, computes=1)
-    disable_bulk_loads(cluster)
     cluster.query("CREATE TABLE documents (id int PRIMARY KEY, body bytea)")
     body = f"(SELECT string_agg(sha512(int4send(part)), '') FROM generate_series(1, {row_mib * 2**20 // 64}) AS part)"
     cluster.query(f"INSERT INTO documents VALUES (1, {body})")

@@ -7,7 +7,6 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.bulk import disable_bulk_loads
 from harness.offload import disable_offload
 
 OUTAGE = {"rules": [{"action": "fail"}]}
@@ -41,7 +40,6 @@ def test_scan_continues_when_the_outage_starts(cluster):
     row_count = 400_000
     disable_offload(cluster)
     cluster.query("CREATE TABLE orders (id integer PRIMARY KEY, note text)")
-    disable_bulk_loads(cluster)
     # Its 100 MB do not compress, and exceed what a scan reads ahead.
     note = " || ".join(f"sha512((4 * id + {offset})::text::bytea)" for offset in range(4))
     cluster.query(f"INSERT INTO orders SELECT id, {note} FROM generate_series(1, {row_count}) AS id")

@@ -67,7 +67,8 @@ pub fn render_settings(
     let library_directory = installation.extension_library.parent().context("the library has no directory")?;
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
     let log_budgets = context.config.iter_nodes(waterline_protocol::Role::Log).map(|node| node.disk_budget.as_u64());
-    let bulk_load_threshold_kib = log_budgets.map(|budget| budget / 4 / 1024).fold(64 * 1024, u64::min);
+    // Rows that commit as files are cold, so only a load that would occupy much of the log takes that path.
+    let bulk_load_threshold_kib = log_budgets.map(|budget| budget / 4 / 1024).fold(i32::MAX as u64, u64::min);
     let settings = [
         ("waterline.bulk_load_threshold", bulk_load_threshold_kib.to_string()),
         ("port", connections.port.to_string()),
