@@ -11,7 +11,7 @@ import pytest
 from analytics.offload_comparison import ENGINE, fetch_outcome, run_offload_seed
 from analytics.runner import CLUSTER_SETTINGS, Report
 from harness import Cluster
-from harness.offload import Offload, count_offloads, explain_offload
+from harness.offload import Offload, explain_offload, fetch_offloaded
 from harness.polling import wait_until
 from harness.workload import load_history, read_statements
 
@@ -40,18 +40,6 @@ def connection(cluster: Cluster) -> Iterator[Connection]:
     with cluster.connect_postgres() as connection:
         connection.execute(OFFLOAD_ALL)
         yield connection
-
-
-def fetch_offloaded(cluster: Cluster, connection: Connection, sql: str) -> list[Any]:
-    """Repeats `sql` if it ran locally, as it does while a starved query server misses its keep-alives."""
-
-    def try_offload() -> psycopg.Cursor[Any] | None:
-        old_count = count_offloads(cluster)
-        cursor = connection.execute(sql)
-        return cursor if count_offloads(cluster) > old_count else None
-
-    cursor = wait_until(try_offload, f"the query server to run {sql}")
-    return cursor.fetchall() if cursor.description else []
 
 
 def test_reports_are_offloaded_by_default(cluster: Cluster) -> None:

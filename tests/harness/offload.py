@@ -6,6 +6,7 @@ from typing import Any
 import psycopg
 
 from harness.cluster import Cluster
+from harness.polling import wait_until
 
 
 @dataclass(frozen=True)
@@ -30,3 +31,15 @@ def count_offloads(cluster: Cluster) -> float:
 def disable_offload(cluster: Cluster) -> None:
     """Makes new sessions scan on their compute nodes."""
     cluster.query("ALTER ROLE ALL SET waterline.enable_offload = off")
+
+
+def fetch_offloaded(cluster: Cluster, connection: psycopg.Connection[Any], sql: str) -> list[Any]:
+    """Repeats `sql` if it ran locally, as it does while a starved query server misses its keep-alives."""
+
+    def try_offload() -> psycopg.Cursor[Any] | None:
+        old_count = count_offloads(cluster)
+        cursor = connection.execute(sql)
+        return cursor if count_offloads(cluster) > old_count else None
+
+    cursor = wait_until(try_offload, f"the query server to run {sql}")
+    return cursor.fetchall() if cursor.description else []

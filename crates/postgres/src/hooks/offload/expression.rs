@@ -71,6 +71,8 @@ impl Deparser {
 
     unsafe fn deparse_node(&mut self, node: *mut Node) -> Result<String> {
         check_input_collation(node)?;
+        self.has_fallible_conditions |= !self.is_above_filters && !is_infallible(node);
+        self.record_time_zones(node)?;
         match (*node).type_ {
             NodeTag::T_Var => self.deparse_column(&*node.cast()),
             NodeTag::T_OpExpr => self.deparse_operator(&*node.cast(), None),
@@ -132,6 +134,30 @@ impl Deparser {
             }
             other => refuse(format_args!("the expression {}", format!("{other:?}").trim_start_matches("T_"))),
         }
+    }
+
+    unsafe fn record_time_zones(&mut self, node: *mut Node) -> Result<()> {
+        // Of the allowed functions, only those that depend on `TimeZone` are not immutable.
+        self.uses_session_zone |= (*node).type_ != NodeTag::T_CoerceViaIO
+            && pg_sys::check_functions_in_node(node, Some(is_mutable_function), std::ptr::null_mut());
+        if (*node).type_ == NodeTag::T_SubLink {
+            self.uses_session_zone |= pg_sys::contain_mutable_functions((*node.cast::<pg_sys::SubLink>()).testexpr);
+        }
+        if (*node).type_ != NodeTag::T_FuncExpr {
+            return Ok(());
+        }
+        let call = &*node.cast::<pg_sys::FuncExpr>();
+        let index = match call.funcid.to_u32() {
+            pg_sys::F_TIMEZONE_TEXT_TIMESTAMP | pg_sys::F_TIMEZONE_TEXT_TIMESTAMPTZ => 0,
+            pg_sys::F_DATE_TRUNC_TEXT_TIMESTAMPTZ_TEXT => 2,
+            _ => return Ok(()),
+        };
+        let argument = ffi::iter_pointers::<Node>(call.args).nth(index).expect("the function takes a time zone");
+        if !parameters::is_parameter(argument) {
+            return refuse("a time zone that depends on a row");
+        }
+        self.zone_arguments = pg_sys::list_append_unique(self.zone_arguments, argument.cast());
+        Ok(())
     }
 
     unsafe fn deparse_cast(&mut self, argument: *mut Node, target: Oid, modifier: i32) -> Result<String> {
@@ -277,6 +303,25 @@ impl Deparser {
         };
         let mut omitted_columns = (link.subLinkType == EXISTS_SUBLINK).then(Default::default);
         Ok(format!("({prefix}({}))", self.deparse_subquery(link.subselect.cast(), omitted_columns.as_mut())?))
+    }
+}
+
+#[pgrx::pg_guard]
+unsafe extern "C-unwind" fn is_mutable_function(function: Oid, _context: *mut std::ffi::c_void) -> bool {
+    pg_sys::func_volatile(function) as u8 != pg_sys::PROVOLATILE_IMMUTABLE
+}
+
+/// Returns whether `node` raises no error, whatever the values of its operands.
+unsafe fn is_infallible(node: *mut Node) -> bool {
+    use NodeTag::*;
+    let is_comparison = |operator| allowlist::is_comparison(&allowlist::copy_text(pg_sys::get_opname(operator)));
+    match (*node).type_ {
+        T_Var | T_BoolExpr | T_NullTest | T_BooleanTest | T_RelabelType | T_DistinctExpr => true,
+        T_CaseExpr | T_CaseTestExpr | T_CoalesceExpr => true,
+        T_OpExpr => is_comparison((*node.cast::<pg_sys::OpExpr>()).opno),
+        T_ScalarArrayOpExpr => is_comparison((*node.cast::<pg_sys::ScalarArrayOpExpr>()).opno),
+        T_FuncExpr => pg_sys::get_func_leakproof((*node.cast::<pg_sys::FuncExpr>()).funcid),
+        _ => false,
     }
 }
 

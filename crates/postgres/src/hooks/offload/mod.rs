@@ -2,6 +2,7 @@
 //!
 //! PostgreSQL plans every statement as usual. If that plan reads many rows and the rewritten query is on the allowlist, a
 //! custom scan becomes its root. The plan's range table stays, so the executor checks the same privileges and takes the same locks.
+//! The SQL also has the subqueries that the planner removed, so each execution checks the privileges on their relations too.
 //!
 //! **Invariant.** The custom scan returns either the complete result of a query server, at the position and with the tables
 //! that the local plan would read, or the rows of the local plan. `request::build_request` decides for each execution whether
@@ -15,6 +16,7 @@ mod projection;
 mod query;
 mod request;
 mod scan;
+mod time_zone;
 
 use std::cell::{Cell, RefCell};
 use std::ffi::c_char;

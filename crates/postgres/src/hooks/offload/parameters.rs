@@ -16,6 +16,7 @@ use crate::pg::ffi;
 
 /// Encloses the index of a parameter in a template. No identifier contains it.
 const DELIMITER: char = '\0';
+const FAILED_CONSTANT_REASON: &str = "a constant expression raised an error";
 
 pub fn format_placeholder(index: usize) -> String {
     format!("{DELIMITER}{index}{DELIMITER}")
@@ -79,7 +80,16 @@ pub unsafe fn evaluate_parameters(parameters: *mut List, node: &mut pg_sys::Plan
         return evaluate_all();
     }
     // The local plan may never reach the expression that fails.
-    try_in_subtransaction(evaluate_all).unwrap_or_else(|| Err("a constant expression raised an error".to_owned()))
+    try_in_subtransaction(evaluate_all).unwrap_or_else(|| Err(FAILED_CONSTANT_REASON.to_owned()))
+}
+
+/// Returns the states of `outputs`. Their constants are folded, even in a branch that the local plan has removed.
+pub unsafe fn prepare_outputs(outputs: *mut List, executor: *mut pg_sys::EState) -> Result<*mut List> {
+    let prepare_all = || pg_sys::ExecPrepareExprList(outputs, executor);
+    if ffi::iter_pointers::<Node>(outputs).all(|node| matches!((*node).type_, NodeTag::T_Const | NodeTag::T_Var)) {
+        return Ok(prepare_all());
+    }
+    try_in_subtransaction(prepare_all).ok_or_else(|| FAILED_CONSTANT_REASON.to_owned())
 }
 
 /// `ExecEvalExprSwitchContext`.

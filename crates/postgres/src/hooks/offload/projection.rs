@@ -19,7 +19,12 @@ pub struct SplitQuery {
     pub remote_columns: *mut List,
     /// The expression of each result column. It reads `remote_columns` from the scan tuple.
     pub outputs: *mut List,
+    /// The `RTEPermissionInfo` of each relation in `template`.
+    pub permissions: *mut List,
+    /// The indexes of the `parameters` that name a time zone.
+    pub zone_indexes: *mut List,
     pub has_enums: bool,
+    pub uses_session_zone: bool,
 }
 
 impl SplitQuery {
@@ -28,6 +33,17 @@ impl SplitQuery {
             return Err("the query calls a volatile function".to_owned());
         }
         let mut deparser = Deparser::default();
+        let split_query = Self::deparse_query(query, &mut deparser)?;
+        if !(deparser.has_barriers && deparser.has_fallible_conditions) {
+            return Ok(split_query);
+        }
+        // Enforced barriers also keep the other conditions from skipping files.
+        deparser = Deparser::default();
+        deparser.enforces_barriers = true;
+        Self::deparse_query(query, &mut deparser)
+    }
+
+    unsafe fn deparse_query(query: *mut Query, deparser: &mut Deparser) -> Result<Self> {
         let (mut outputs, mut remote_columns) = (std::ptr::null_mut(), std::ptr::null_mut());
         let template = deparser.deparse_query(query, &mut |deparser| {
             let mut splitter = Splitter { deparser, texts: Vec::new(), columns: std::ptr::null_mut(), refusal: None };
@@ -42,24 +58,41 @@ impl SplitQuery {
             splitter.refusal.map_or(Ok(splitter.texts), Err)
         })?;
         let (template, parameters) = parameters::remove_unused(&template, &deparser.parameters);
-        Ok(Self { template, parameters, remote_columns, outputs, has_enums: deparser.has_enums })
+        let zone_indexes = ffi::iter_pointers::<c_void>(parameters)
+            .zip(0..)
+            .filter(|&(parameter, _)| pg_sys::list_member(deparser.zone_arguments, parameter))
+            .fold(std::ptr::null_mut(), |list, (_, index)| pg_sys::lappend_int(list, index));
+        let Deparser { permissions, has_enums, uses_session_zone, .. } = *deparser;
+        Ok(Self {
+            template,
+            parameters,
+            remote_columns,
+            outputs,
+            permissions,
+            zone_indexes,
+            has_enums,
+            uses_session_zone,
+        })
     }
 
     /// Returns a list that `copyObject` can copy with the plan.
     pub unsafe fn to_list(&self) -> *mut List {
         let bytes = pg_sys::cstring_to_text_with_len(self.template.as_ptr().cast(), self.template.len() as i32);
         let template = pg_sys::makeConst(pg_sys::BYTEAOID, -1, pg_sys::Oid::INVALID, -1, bytes.into(), false, false);
-        let has_enums = pg_sys::makeBoolConst(self.has_enums, false);
-        let fields = [template.cast(), self.parameters, self.remote_columns, self.outputs, has_enums.cast()];
-        fields.into_iter().fold(std::ptr::null_mut(), |list, field| pg_sys::lappend(list, field.cast()))
+        let flags = [self.has_enums, self.uses_session_zone].map(|flag| pg_sys::makeBoolConst(flag, false).cast());
+        let fields =
+            [template.cast(), self.parameters, self.remote_columns, self.outputs, self.permissions, self.zone_indexes];
+        fields.into_iter().chain(flags).fold(std::ptr::null_mut(), |list, field| pg_sys::lappend(list, field.cast()))
     }
 
     pub unsafe fn from_list(list: *mut List) -> Self {
         let fields = ffi::iter_pointers::<List>(list).collect::<Vec<_>>().try_into();
-        let [template, parameters, remote_columns, outputs, has_enums] = fields.expect("the list is from `to_list`");
+        let [template, parameters, remote_columns, outputs, permissions, zone_indexes, has_enums, uses_session_zone] =
+            fields.expect("the list is from `to_list`");
         let get_value = |field: *mut List| (*field.cast::<pg_sys::Const>()).constvalue;
         let template = String::from_utf8_lossy(ffi::get_varlena_bytes(get_value(template))).into_owned();
-        Self { template, parameters, remote_columns, outputs, has_enums: get_value(has_enums).value() != 0 }
+        let [has_enums, uses_session_zone] = [has_enums, uses_session_zone].map(|flag| get_value(flag).value() != 0);
+        Self { template, parameters, remote_columns, outputs, permissions, zone_indexes, has_enums, uses_session_zone }
     }
 }
 

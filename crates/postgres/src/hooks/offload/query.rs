@@ -13,6 +13,9 @@ use super::allowlist::{self, copy_text, refuse};
 use crate::access::relation;
 use crate::pg::ffi;
 
+/// A query server moves no condition below a limit. This is the largest count that it does not drop.
+const BARRIER_LIMIT: &str = " LIMIT 281474976710655";
+
 /// By column number, why a column of a subquery was replaced by NULL. Only a reference to it makes the statement ineligible.
 type OmittedColumns = HashMap<i16, String>;
 
@@ -35,6 +38,19 @@ pub struct Deparser {
     pub case_operand: Option<String>,
     pub has_enums: bool,
     pub expression_depth: usize,
+    /// The `RTEPermissionInfo` of each relation.
+    pub permissions: *mut List,
+    /// The parameters that name a time zone.
+    pub zone_arguments: *mut List,
+    pub uses_session_zone: bool,
+    /// Whether a relation has row security or is a view with `security_barrier`.
+    pub has_barriers: bool,
+    /// Whether the current expression is evaluated only for rows that have passed all conditions of its query.
+    pub is_above_filters: bool,
+    /// Whether another expression may raise an error. A query server could move it below a barrier's conditions.
+    pub has_fallible_conditions: bool,
+    /// Keeps the query server from moving conditions below barriers.
+    pub enforces_barriers: bool,
 }
 
 pub unsafe fn get_range_entry<'a>(range_table: *mut List, index: i32) -> &'a RangeTblEntry {
@@ -65,7 +81,10 @@ impl Deparser {
             omitted_by_range_index: HashMap::new(),
             common_tables: HashMap::new(),
         });
+        let was_above_filters = std::mem::take(&mut self.is_above_filters);
+        self.permissions = pg_sys::list_concat(self.permissions, (*query).rteperminfos);
         let sql = self.deparse_clauses(&*query, deparse_targets);
+        self.is_above_filters = was_above_filters;
         self.levels.pop();
         sql
     }
@@ -113,6 +132,10 @@ impl Deparser {
             let (operation, first_index) = self.deparse_set_operation(query.setOperations)?;
             vec![format!("{operation} {}", self.format_alias(first_index))]
         };
+        let condition = self.deparse_optional("WHERE", (*query.jointree).quals)?;
+        let group_condition = self.deparse_optional("HAVING", query.havingQual)?;
+        // A subquery's columns can become part of an outer query's conditions.
+        self.is_above_filters = self.levels.len() == 1;
         let distinct_keys = self.deparse_keys(query.distinctClause)?;
         sql += &match (query.hasDistinctOn, distinct_keys.is_empty()) {
             (true, _) => format!(" SELECT DISTINCT ON ({}) ", distinct_keys.join(", ")),
@@ -122,14 +145,16 @@ impl Deparser {
         let targets = deparse_targets(self)?.into_iter().zip(1..).map(|(sql, number)| format!("{sql} AS c{number}"));
         sql += &targets.reduce(|list, target| list + ", " + &target).unwrap_or_else(|| "true".to_owned());
         sql += &format_clause("FROM", &relations);
-        sql += &self.deparse_optional("WHERE", (*query.jointree).quals)?;
+        sql += &condition;
         let group_keys = if query.groupingSets.is_null() {
             self.deparse_keys(query.groupClause)?
         } else {
             self.deparse_grouping_sets(query.groupingSets)?
         };
         sql += &format_clause("GROUP BY", &group_keys);
-        sql += &self.deparse_optional("HAVING", query.havingQual)?;
+        // The only aggregate may be in an unused window, which is not deparsed.
+        let may_lose_aggregation = query.hasAggs && group_keys.is_empty() && !query.windowClause.is_null();
+        sql += if may_lose_aggregation && group_condition.is_empty() { " HAVING true" } else { &group_condition };
         sql += &self.deparse_order(query.sortClause, query.targetList)?;
         sql += &self.deparse_optional("LIMIT", query.limitCount)?;
         sql += &self.deparse_optional("OFFSET", query.limitOffset)?;
@@ -160,6 +185,8 @@ impl Deparser {
             return Ok((format!("({})", self.deparse_subquery(operand, None)?), index));
         }
         let operation = &*node.cast::<pg_sys::SetOperationStmt>();
+        // The query server adds the implicit casts of the operands.
+        self.uses_session_zone |= pg_sys::list_member_oid(operation.colTypes, pg_sys::TIMESTAMPTZOID);
         let keyword = match operation.op {
             pg_sys::SetOperation::SETOP_UNION => "UNION",
             pg_sys::SetOperation::SETOP_INTERSECT => "INTERSECT",
@@ -220,13 +247,15 @@ impl Deparser {
             _ => return refuse("this kind of FROM item"),
         };
         self.levels.last_mut().expect("the query has a level").omitted_by_range_index.insert(index, omitted_columns);
-        // The order of evaluation reveals nothing: no allowed function has a side effect, and errors stay on the server.
+        if entry.securityQuals.is_null() && !entry.security_barrier {
+            return Ok(format!("{source} {alias}"));
+        }
+        self.has_barriers = true;
         let policies = self.deparse_expressions(entry.securityQuals)?;
-        Ok(if policies.is_empty() {
-            format!("{source} {alias}")
-        } else {
-            format!("(SELECT * FROM {source} {alias} WHERE {}) {alias}", policies.join(" AND "))
-        })
+        let condition = if policies.is_empty() { String::new() } else { format!(" WHERE {}", policies.join(" AND ")) };
+        // EXPLAIN ANALYZE and the duration show whether the server failed, so no error may depend on a hidden row.
+        let limit = if self.enforces_barriers { BARRIER_LIMIT } else { "" };
+        Ok(format!("(SELECT * FROM {source} {alias}{condition}{limit}) {alias}"))
     }
 
     unsafe fn deparse_series(&mut self, entry: &RangeTblEntry) -> Result<String> {
@@ -245,6 +274,7 @@ impl Deparser {
             && !entry.funcordinality
             && super::parameters::is_parameter((*function).funcexpr)
         {
+            self.uses_session_zone |= call.funcresulttype == pg_sys::TIMESTAMPTZOID;
             return self.deparse_call("generate_series", call.args);
         }
         refuse("a function in FROM other than generate_series of constants")

@@ -9,7 +9,7 @@ use waterline_types::{Lsn, TableId};
 
 use super::allowlist::copy_text;
 use super::projection::SplitQuery;
-use super::{Result, parameters};
+use super::{Result, parameters, time_zone};
 use crate::access::relation;
 use crate::ddl;
 use crate::pg::ffi;
@@ -65,7 +65,9 @@ unsafe fn resolve_tables(executor: &pg_sys::EState) -> Result<(Vec<PlannedTable>
 pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) -> Result<OffloadRequest> {
     let time_zone = copy_text(pg_sys::pg_get_timezone_name(pg_sys::session_timezone));
     let may_have_changed_catalog = pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId;
+    let has_privileges = ffi::iter_pointers(query.permissions).all(|entry| pg_sys::ExecCheckOneRelPerms(entry));
     let requirements = [
+        (has_privileges, "the role may not read a relation that the local plan omits"),
         (super::IS_ENABLED.get(), "waterline.enable_offload is off"),
         (pg_sys::XactIsoLevel < pg_sys::XACT_SERIALIZABLE as i32, "the transaction is SERIALIZABLE"),
         // This precedes `resolve_tables`, which fails for a partition that did not exist then and that the plan omits.
@@ -84,6 +86,13 @@ pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) ->
         return Err(SCHEMA_CHANGE_REASON.to_owned());
     }
     let literals = parameters::evaluate_parameters(query.parameters, node)?;
+    if query.uses_session_zone {
+        time_zone::check_zone(pg_sys::session_timezone)?;
+    }
+    for index in ffi::iter_integers(query.zone_indexes) {
+        // The literal is NULL, or a name in quotes.
+        literals[index as usize].split('\'').nth(1).map_or(Ok(()), |name| time_zone::check_zone_argument(name))?;
+    }
     let get_type_oid =
         |column: *mut pg_sys::TargetEntry| pg_sys::getBaseType(pg_sys::exprType((*column).expr.cast())).to_u32();
     Ok(OffloadRequest {

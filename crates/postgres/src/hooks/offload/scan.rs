@@ -107,12 +107,13 @@ impl ScanState {
     unsafe fn run_remotely(&mut self) -> Result<String> {
         let (query, executor) = (self.get_query(), self.base.ss.ps.state);
         let request = request::build_request(&query, &mut self.base.ss.ps)?;
+        self.output_states = parameters::prepare_outputs(query.outputs, executor)?;
         let descriptor = pg_sys::ExecTypeFromTL(query.remote_columns);
         self.remote_slot = pg_sys::ExecInitExtraTupleSlot(executor, descriptor, &raw const pg_sys::TTSOpsMinimalTuple);
         let rows = pg_sys::tuplestore_begin_heap(self.needs_random_access, false, pg_sys::work_mem);
         let node_name =
             request::fetch_rows(request, self.remote_slot, rows).inspect_err(|_| pg_sys::tuplestore_end(rows))?;
-        (self.remote_rows, self.output_states) = (rows, pg_sys::ExecPrepareExprList(query.outputs, executor));
+        self.remote_rows = rows;
         Ok(node_name)
     }
 
