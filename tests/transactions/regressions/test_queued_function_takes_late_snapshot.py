@@ -16,6 +16,7 @@ INCREMENT_SQL = "UPDATE charges SET amount = amount + 1 WHERE id = 1 RETURNING a
 # The body of a function, and its result.
 CASES = {
     "read_in_update": (CHARGE_SQL, b"10"),
+    "read_after_notification": (f"PERFORM pg_notify('charges', ''); {CHARGE_SQL}", b"10"),
     "read_before_update": (f"price = get_volatile_price(); {INCREMENT_SQL}", b"10"),
     "read_after_update": (f"{INCREMENT_SQL}; price = get_stable_price()", b"11"),
     "reads_around_update": (f"price = get_stable_price(); {INCREMENT_SQL}; price = price + get_stable_price()", b"21"),

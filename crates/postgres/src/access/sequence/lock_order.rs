@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use crate::pg::builtin::BuiltinFunction;
 use crate::pg::local::BackendLocal;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
+use crate::transaction::waits::queue_waits;
 use crate::transaction::{self, speculation};
 
 pub const CLOCK_FUNCTIONS: [(u32, &CStr, BuiltinFunction); 4] = [
@@ -50,5 +51,6 @@ unsafe extern "C-unwind" fn call_after_locks(oid: u32, call: FunctionCallInfo) -
     if speculation::is_reading_cache() && get_row_lock_count() > 0 {
         prepare_side_effect(SideEffect::Unrepeatable);
     }
+    queue_waits::end_replay();
     super::call_original(oid, call)
 }

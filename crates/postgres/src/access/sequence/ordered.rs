@@ -23,6 +23,7 @@ use crate::pg::error::raise_error;
 use crate::pg::local::BackendLocal;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::catalog::store;
+use crate::transaction::waits::queue_waits;
 use crate::transaction::{self, lock_releases, speculation};
 
 /// Larger ranges would often end early, and leave gaps beside other writers.
@@ -222,6 +223,7 @@ unsafe fn request_range(sequence: SequenceId, definition: SequenceDefinition) ->
     let request = SequenceRequest { sequence, definition, count: count.clamp(1, MAX_RANGE_COUNT) };
     let grant = call_leader(Some(request))?.expect("the reply to a request has a grant");
     speculation::record_sequence_grant(sequence, &grant);
+    queue_waits::end_replay();
     if let Some(statement) = statement {
         let range = HeldRange {
             grant,

@@ -15,6 +15,7 @@ use crate::ddl::locks::get_cluster_lock_count;
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::{iter_page_tuples, store};
+use crate::transaction::waits::queue_waits;
 
 /// `SEQ_MAGIC` in `sequence.c`.
 const PAGE_MAGIC: u32 = 0x1717;
@@ -88,6 +89,7 @@ pub unsafe fn refresh_page(sequence: pg_sys::Relation) -> Option<SequenceState> 
     if !is_shared(sequence) {
         return None;
     }
+    queue_waits::end_replay();
     let id = get_sequence_id(sequence);
     let context = (
         pg_sys::GetCurrentStatementStartTimestamp(),

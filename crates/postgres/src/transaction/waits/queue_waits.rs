@@ -3,8 +3,8 @@
 //! The batch runs again after the wait. A speculation still locks or increments the row's newest version, which need not descend
 //! from the one at that position. So it is discarded if it reads at such a snapshot, and the final attempt reads the row there too.
 //!
-//! **Invariant.** Only the snapshots from before the attempt's first lock, write, wait or unrepeatable effect get the position.
-//! Later ones must include the commits of the lock's previous holders. `begin_statement` enforces this.
+//! **Invariant.** Only the snapshots from before the attempt's first lock, write, wait, unrepeatable effect, clock value or CACHE 1
+//! value get the position. Later ones must include the commits that precede that event. `begin_statement` enforces this.
 
 use std::cell::Cell;
 
@@ -24,31 +24,57 @@ struct Replay {
     deadline_ns: u64,
 }
 
-/// Set while the attempt repeats the statements before the wait.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    /// The next snapshot may get the position of a wait.
+    Replayable,
+    Ended,
+    /// A statement has begun that may not.
+    LateSnapshot,
+}
+
+static PHASE: BackendLocal<Cell<Phase>> = BackendLocal::new(Cell::new(Phase::Ended));
+/// Set if the attempt follows a wait.
 static REPLAY: BackendLocal<Cell<Option<Replay>>> = BackendLocal::new(Cell::new(None));
 /// The last epoch of those statements that began in a speculation, with the position.
 static DEFERRED_POSITION: BackendLocal<Cell<Option<(Epoch, Lsn)>>> = BackendLocal::new(Cell::new(None));
 
-/// Must run before each batch, and with `None` after each transaction.
+pub fn begin_batch(wait_lsn: Option<Lsn>) {
+    PHASE.set(Phase::Replayable);
+    set_position(wait_lsn);
+}
+
+/// Must run with `None` after each transaction.
 pub fn set_position(lsn: Option<Lsn>) {
     REPLAY.set(lsn.map(|lsn| Replay { lsn, deadline_ns: get_monotonic_ns() + MAX_REPLAY_NS }));
     DEFERRED_POSITION.set(None);
 }
 
-/// Must run at each wait and each unrepeatable effect.
+/// Must run at each wait, each unrepeatable effect, and each read of a clock or of a sequence's state.
 #[inline]
 pub fn end_replay() {
-    REPLAY.set(None);
+    PHASE.set(PHASE.get().max(Phase::Ended));
+}
+
+/// See `Completion::has_late_snapshot`.
+#[inline]
+pub fn has_late_snapshot() -> bool {
+    PHASE.get() == Phase::LateSnapshot
 }
 
 /// Must run before each statement that has a snapshot of its own.
 #[inline]
 pub fn begin_statement() {
+    let has_locks = || {
+        transaction::with_active(|transaction| {
+            transaction.get_request_number() > 0 || transaction.has_data_changes() || transaction.has_deferred_locks()
+        })
+    };
+    if PHASE.get() != Phase::Replayable || has_locks() == Some(true) {
+        return PHASE.set(Phase::LateSnapshot);
+    }
     let Some(Replay { lsn, deadline_ns }) = REPLAY.get() else { return };
-    let has_locks = transaction::with_active(|transaction| {
-        transaction.get_request_number() > 0 || transaction.has_writes() || transaction.has_deferred_locks()
-    });
-    if has_locks == Some(true) || get_monotonic_ns() > deadline_ns {
+    if get_monotonic_ns() > deadline_ns {
         end_replay();
     } else if speculation::is_speculating() {
         DEFERRED_POSITION.set(Some((epochs::end_current_epoch(), lsn)));
