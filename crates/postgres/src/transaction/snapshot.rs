@@ -205,11 +205,17 @@ unsafe fn get_transaction_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
     }
     end_speculation();
     let active_snapshot = if pg_sys::ActiveSnapshotSet() { pg_sys::GetActiveSnapshot() } else { snapshot };
-    set_transaction_lsn(local_snapshots::align_snapshots(&[
-        pg_sys::GetTransactionSnapshot(),
-        active_snapshot,
-        snapshot,
-    ]))
+    let current_lsn = local_snapshots::align_snapshots(&[pg_sys::GetTransactionSnapshot(), active_snapshot, snapshot]);
+    // Parsing or planning may have waited for a table lock. The plan fits that position unless DDL has followed it.
+    let wait_position = epochs::find_position(epochs::get_epoch(pg_sys::GetTransactionSnapshot()));
+    let schema_lsn = progress::get_visible_schema_lsn().max(ddl::get_schema_lsn());
+    match wait_position.filter(|position| (schema_lsn..current_lsn).contains(&position.lsn)) {
+        Some(position) => {
+            import_position(position.lsn);
+            position.lsn
+        }
+        None => set_transaction_lsn(current_lsn),
+    }
 }
 
 /// Makes the transaction read at the position of another one's exported snapshot.
