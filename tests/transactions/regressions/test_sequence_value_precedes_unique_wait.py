@@ -50,6 +50,7 @@ def test_wait_on_generated_key_keeps_no_smaller_value(shared_cluster: Cluster, p
             assert int(waiter.run("SELECT id FROM events WHERE number = 2")) > holder_value
 
 
+NEXT_ID = "nextval('accounts_id_seq')"
 ACCOUNTS = """CREATE TABLE accounts (
     id serial PRIMARY KEY, email text UNIQUE, divisor int DEFAULT 1 CHECK (divisor >= 0),
     number bigint GENERATED ALWAYS AS IDENTITY, label text DEFAULT 'A-' || nextval('accounts_id_seq'));
@@ -67,6 +68,8 @@ def test_rows_take_their_values_in_order(shared_cluster: Cluster) -> None:
         "INSERT INTO accounts (email, divisor) VALUES ('h', 1), ('i', 0), ('j', -1)",
         "INSERT INTO accounts (email) SELECT n FROM generate_series(1, 5000) n ORDER BY n DESC",
         "INSERT INTO accounts (email) SELECT email || '@' FROM accounts WHERE id < 100 ORDER BY id",
+        f"INSERT INTO accounts (label, email) VALUES ({NEXT_ID}, 'k'), ({NEXT_ID}, 'l') RETURNING *",
+        f"INSERT INTO accounts (label, id) VALUES ({NEXT_ID}, {NEXT_ID}), ({NEXT_ID}, {NEXT_ID}) RETURNING *",
     ]
     with Oracle.connect(shared_cluster) as oracle:
         oracle.check_statements(ACCOUNTS)

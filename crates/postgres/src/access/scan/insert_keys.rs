@@ -20,7 +20,7 @@ use crate::access::sequence;
 use crate::pg::ffi;
 use crate::transaction;
 
-/// The input columns that call `nextval`, by position. Lives in the query's memory.
+/// The input columns that call `nextval`, with their positions, in the order of evaluation. Lives in the query's memory.
 #[derive(Clone, Copy)]
 pub struct SequenceColumns(&'static [(usize, *mut pg_sys::ExprState)]);
 
@@ -56,6 +56,11 @@ unsafe fn list_expressions(plan: *mut pg_sys::Plan, output: *mut Node) -> Vec<*m
     let Ok(index) = usize::try_from((*output.cast::<pg_sys::Var>()).varattno - 1) else { return vec![output] };
     let rows = ffi::iter_pointers::<pg_sys::List>((*plan.cast::<pg_sys::ValuesScan>()).values_lists);
     rows.map(|row| (*(*row).elements.add(index)).ptr_value.cast()).collect()
+}
+
+/// PostgreSQL evaluates a row of a VALUES list from left to right, and then the other output columns.
+unsafe fn get_evaluation_rank(output: *mut Node) -> i16 {
+    if pgrx::is_a(output, NodeTag::T_Var) { (*output.cast::<pg_sys::Var>()).varattno } else { i16::MAX }
 }
 
 /// Iterates over the indexes whose keys are checked at once, and depend on none of `positions`.
@@ -126,9 +131,11 @@ impl SequenceColumns {
                 && is_used_once((*entry).expr.cast())
             {
                 postponed_calls.extend(calls);
-                columns.push((position, expressions[0]));
+                columns.push((get_evaluation_rank((*entry).expr.cast()), (position, expressions[0])));
             }
         }
+        columns.sort_by_key(|&(rank, _)| rank);
+        let columns = Vec::from_iter(columns.into_iter().map(|(_, column)| column));
         let positions = Vec::from_iter(columns.iter().map(|&(position, _)| position));
         positions.first()?;
         let target = &*statement.resultRelInfo;
