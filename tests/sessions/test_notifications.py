@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, wait_until
-from harness.notifications import connect_client, parse_notification, read_notification, run_checked
+from harness.notifications import connect_client, list_notifications, parse_notification, read_notification, run_checked
 from harness.stock_postgres import run_stock_postgres
 from harness.wire import SYNC, Message, build_bind, build_execute, build_parse, build_query, parse_error
 
@@ -32,6 +32,8 @@ SCRIPTS = {
     "|SELECT 1",
     "long_block": "BEGIN|SELECT 1|LISTEN a|INSERT INTO jobs VALUES (4)|SELECT 1|COMMIT|>BEGIN"
     "|>SELECT pg_notify('a', '5')|>INSERT INTO jobs VALUES (5), (6)|>SELECT 1|>COMMIT|DELETE FROM jobs",
+    "savepoints": "BEGIN|INSERT INTO jobs VALUES (7)|SAVEPOINT s|LISTEN a|SAVEPOINT r|LISTEN b|UNLISTEN a"
+    f"|INSERT INTO jobs VALUES (8), (7)|ROLLBACK TO r|INSERT INTO jobs VALUES (9)|COMMIT|{CHANNELS}|DELETE FROM jobs",
     "listen_at_commit": f"BEGIN|NOTIFY a, 'own'|LISTEN a|{CHANNELS}|>NOTIFY a, 'early'|COMMIT|{CHANNELS}",
     "failed_listen": f"LISTEN b|BEGIN|LISTEN a|UNLISTEN b|{FAILING_COMMIT}|>NOTIFY b|COMMIT|>NOTIFY a|{CHANNELS}",
     "open_transaction": "LISTEN a|BEGIN|>NOTIFY a|SELECT 1|SELECT 1/0|ROLLBACK AND CHAIN|SELECT 1|COMMIT",
@@ -113,6 +115,21 @@ def test_dedicated_backends_match_postgres(start_cluster, stock_url: str) -> Non
     with connect_client(cluster.get_postgres_url(1), "LISTEN a") as listener:
         cluster.query("NOTIFY a, 'idle'")
         assert read_notification(listener) == "a:idle"
+        with cluster.connect_postgres() as sender:
+            for number in range(100):
+                sender.execute(f"NOTIFY a, '{number}'".encode())
+                assert run_checked(listener, "UNLISTEN a") == [f"a:{number}"]
+                sender.execute("NOTIFY a, 'ignored'")
+                assert run_checked(listener, "LISTEN a") == []
+
+
+def test_pipeline_gets_notifications_before_unlisten(cluster: Cluster) -> None:
+    statements = ["LISTEN a", "NOTIFY a, '1'", "UNLISTEN a", "NOTIFY a, '2'", "SELECT 1"]
+    pipeline = b"".join(build_parse("", sql) + build_bind("") + build_execute() + SYNC for sql in statements)
+    with connect_client(cluster.get_postgres_url()) as client:
+        messages = client.exchange_messages(pipeline)
+        messages += [message for _ in statements[1:] for message in client.read_until()]
+        assert list_notifications(messages) == ["a:1"]
 
 
 def test_listener_holds_no_backend(start_cluster) -> None:

@@ -39,7 +39,7 @@ pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
     let (backend_reader, mut backend_writer) = backend.socket.split();
     // The session lasts until the backend has exited and released its locks.
     let forward_input = async {
-        let _ = relay.forward_input(client_reader, &mut backend_writer, input).await;
+        let _ = relay.forward_input(&session, client_reader, &mut backend_writer, input).await;
         let _ = backend_writer.shutdown().await;
         std::future::pending().await
     };
@@ -77,12 +77,18 @@ struct Relay {
 impl Relay {
     async fn forward_input(
         &self,
+        session: &Session,
         mut client: impl AsyncRead + Unpin,
         mut backend: impl AsyncWrite + Unpin,
         mut buffer: BytesMut,
     ) -> io::Result<()> {
         buffer.reserve(BUFFER_BYTES);
         while !buffer.is_empty() || client.read_buf(&mut buffer).await? > 0 {
+            // The input may remove a channel.
+            if let Some(listener) = session.listener.get().filter(|_| self.is_idle.load(Ordering::Relaxed)) {
+                listener.wait_for_acknowledged_commits().await;
+                listener.retain_queued_notifications();
+            }
             self.is_idle.store(false, Ordering::Relaxed);
             backend.write_all(&buffer).await?;
             buffer.clear();

@@ -68,6 +68,8 @@ pub(super) struct Queue {
 struct QueueState {
     subscription: Subscription,
     notifications: VecDeque<Arc<Notification>>,
+    /// The number of leading notifications that the removal of their channel does not discard.
+    retained_count: usize,
     /// Is final: no notification follows a lost one.
     error: Option<ErrorResponse>,
 }
@@ -84,7 +86,8 @@ impl Queue {
     pub fn set_subscription(&self, subscription: Subscription) {
         let names: HashSet<_> = subscription.channels.iter().map(|(name, _)| name).collect();
         let mut state = self.state.lock();
-        state.notifications.retain(|notification| names.contains(&notification.channel));
+        let mut retained_indexes = 0..state.retained_count;
+        state.notifications.retain(|each| retained_indexes.next().is_some() || names.contains(&each.channel));
         state.subscription = subscription;
     }
 
@@ -141,6 +144,12 @@ impl Listener {
         }
     }
 
+    /// Makes the queued notifications outlast an UNLISTEN.
+    pub fn retain_queued_notifications(&self) {
+        let mut state = self.queue.state.lock();
+        state.retained_count = state.notifications.len();
+    }
+
     /// Returns once the queue has a notification or an error. Cancel safe.
     pub async fn wait_for_output(&self) {
         while self.queue.state.lock().notifications.is_empty() && self.check_error().is_ok() {
@@ -171,11 +180,12 @@ impl Listener {
     }
 
     fn encode_chunk(&self, remaining_count: &mut usize, output: &mut Vec<u8>) -> Result<(), char> {
-        let QueueState { subscription, notifications, .. } = &mut *self.queue.state.lock();
+        let QueueState { subscription, notifications, retained_count, .. } = &mut *self.queue.state.lock();
         while let Some(notification) =
             notifications.pop_front_if(|_| *remaining_count > 0 && output.len() < MAX_CHUNK_BYTES)
         {
             *remaining_count -= 1;
+            *retained_count = retained_count.saturating_sub(1);
             notification.put_response(&subscription.encoding, output)?;
         }
         if notifications.is_empty() {
