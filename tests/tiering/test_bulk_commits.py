@@ -162,8 +162,6 @@ def test_load_survives_the_kill_of_each_storage_role(collected_cluster):
     cluster.restart_node(*cluster.get_node_names("pageserver"))
     assert cluster.query("SELECT count(*), count(DISTINCT id) FROM survivor") == [(row_count, row_count)]
     assert len(cluster.query("SELECT id FROM survivor LIMIT 3")) == 3
-    # `verify` holds no lease, so no file may be replaced and collected while it runs.
-    cluster.run_command("tier", "--compact")
     cluster.run_command("verify")
 
 

@@ -1,17 +1,23 @@
 //! `waterline verify`.
 
-use anyhow::{Result, ensure};
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
 use clap::Args;
-use waterline_columnar::manifest::ManifestReader;
+use object_store::{ObjectStore, ObjectStoreExt};
+use waterline_columnar::manifest::format::get_delta_path;
+use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::open_object_store;
 use waterline_compute::index_verification::{IndexReport, verify_indexes};
 use waterline_metadata::verify::{Report, verify_objects, verify_rows};
+use waterline_types::Lsn;
 
 use crate::position::Position;
 use crate::target::Target;
 
 /// The exit status if no problem was found, but some indexes could not be recomputed. Status 2 is for usage errors.
 const INCOMPLETE_STATUS: i32 = 3;
+const MAX_ATTEMPT_COUNT: usize = 10;
 
 #[derive(Args)]
 pub struct VerifyArguments {
@@ -27,21 +33,46 @@ pub struct VerifyArguments {
     bucket_only: bool,
 }
 
+/// Returns the position, its manifest, and the result of checking that manifest's files.
+///
+/// The command holds no lease, so the collector may delete replaced files meanwhile. It deletes their manifests first, so
+/// problems are final if the manifest is still stored. Otherwise the check starts again.
+async fn verify_files(
+    arguments: &VerifyArguments,
+    store: &Arc<dyn ObjectStore>,
+) -> Result<(Lsn, Arc<Manifest>, Report)> {
+    let (mut lsn, mut manifest) = arguments.position.load_manifest(store).await?;
+    // An unfinished copy writes in epoch 0. A cluster has a later one, even before its first fold.
+    ensure!(
+        manifest.watermark.0 > 0 || manifest.epoch.0 > 0,
+        "the bucket has no database under this prefix; if `restore --from` was interrupted, run it again"
+    );
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let report = if arguments.quick {
+            verify_objects(&**store, &manifest).await
+        } else {
+            verify_rows(store.clone(), manifest.clone()).await
+        };
+        let number = manifest.number;
+        if !report.errors.is_empty()
+            && let Err(object_store::Error::NotFound { .. }) = store.head(&get_delta_path(number)).await
+        {
+            (lsn, manifest) = arguments.position.load_manifest(store).await?;
+        }
+        if manifest.number == number {
+            return Ok((lsn, manifest, report));
+        }
+        eprintln!("manifest {number} expired during the check; --pin checks a position that does not expire");
+    }
+    bail!("{MAX_ATTEMPT_COUNT} checks each took longer than settings.retention_seconds; create a pin and use --pin")
+}
+
 pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
     let config = arguments.target.load_config()?;
     let store = open_object_store(&config.object_store)?;
-    let (lsn, manifest) = arguments.position.load_manifest(&store).await?;
+    let (lsn, manifest, report) = verify_files(arguments, &store).await?;
     let (number, watermark) = (manifest.number, manifest.watermark);
-    // An unfinished copy writes in epoch 0. A cluster has a later one, even before its first fold.
-    ensure!(
-        watermark.0 > 0 || manifest.epoch.0 > 0,
-        "the bucket has no database under this prefix; if `restore --from` was interrupted, run it again"
-    );
-    let Report { table_count, index_count, file_count, row_count, mut errors } = if arguments.quick {
-        verify_objects(&*store, &manifest).await
-    } else {
-        verify_rows(store.clone(), manifest).await
-    };
+    let Report { table_count, index_count, file_count, row_count, mut errors } = report;
     let read_lsn = (!arguments.position.is_latest()).then_some(lsn);
     // A compute node cannot read damaged files either.
     let should_recompute = !arguments.quick && !arguments.bucket_only && errors.is_empty();
