@@ -14,6 +14,8 @@ pub const AUTHENTICATION_RULES: &str = "local all all trust\n";
 const PRELOADED_LIBRARIES: &str = "libpqwalreceiver,libwaterline";
 /// For other compute nodes, for reading the roles, and for backends that are exiting.
 const INTERNAL_BACKEND_COUNT: usize = 50;
+/// The intents of a smaller load also fit in the default `disk_budget` of the transcoder, however large the log is.
+const MAX_BULK_THRESHOLD_KIB: u64 = 4 << 20;
 const DEFAULT_WORKER_COUNT: u32 = 24;
 /// The extension's five permanent workers, and the two that they start.
 const INTERNAL_WORKER_COUNT: u32 = 7;
@@ -68,7 +70,7 @@ pub fn render_settings(
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
     let log_budgets = context.config.iter_nodes(waterline_protocol::Role::Log).map(|node| node.disk_budget.as_u64());
     // Rows that commit as files are cold, so only a load that would occupy much of the log takes that path.
-    let bulk_load_threshold_kib = log_budgets.map(|budget| budget / 4 / 1024).fold(i32::MAX as u64, u64::min);
+    let bulk_load_threshold_kib = log_budgets.map(|budget| budget / 4 / 1024).fold(MAX_BULK_THRESHOLD_KIB, u64::min);
     let settings = [
         ("waterline.bulk_load_threshold", bulk_load_threshold_kib.to_string()),
         ("port", connections.port.to_string()),
