@@ -43,7 +43,7 @@ def start_cluster(run: Run, fault: Fault, stack: contextlib.ExitStack) -> None:
     settings += [f"{role}.memory_budget=512MiB" for role in (*ZONE_ROLES, "query")]
     settings += ['settings.resident_tables=["customers", "products"]', *fault.settings, *options.set]
     if fault.has_standby:
-        settings.append(f"log-{ZONE_COUNT}.name=standby-0")
+        settings.append(f"log-{ZONE_COUNT}.standby=true")
     cluster.run_command(
         "local create",
         "--base-port",

@@ -4,8 +4,8 @@ import pytest
 
 from harness import Cluster, CommandError, wait_until
 
-STANDBY = "standby-0"
-STANDBY_SETTINGS = {"log-3.data_directory": STANDBY, "log-3.name": STANDBY}
+STANDBY = "log-3"
+STANDBY_SETTINGS = {"log-3.standby": True}
 
 
 def wait_for_members(cluster: Cluster, expected_names: set[str]) -> None:
@@ -57,6 +57,27 @@ def test_restore_leaves_the_standby_out_of_the_log(start_cluster) -> None:
     assert cluster.query("TABLE events") == [(0,)]
 
 
-def test_a_log_of_only_standbys_is_refused(start_cluster) -> None:
-    with pytest.raises(CommandError, match="every log node"):
-        start_cluster({"log-0.name": STANDBY}, log_nodes=1)
+@pytest.mark.parametrize(("name", "message"), [("log-0", "every log node"), ("compute-0", "only to log nodes")])
+def test_invalid_standby_is_refused(start_cluster, name: str, message: str) -> None:
+    with pytest.raises(CommandError, match=message):
+        start_cluster({f"{name}.standby": True}, log_nodes=1)
+
+
+def test_name_does_not_make_a_standby(start_cluster) -> None:
+    cluster = start_cluster({"log-0.data_directory": "standby-0", "log-0.name": "standby-0"}, log_nodes=1)
+    wait_for_members(cluster, {"standby-0"})
+
+
+def test_restart_with_the_outdated_disk_of_a_replaced_member_keeps_commits(start_cluster) -> None:
+    cluster = start_cluster(STANDBY_SETTINGS, log_nodes=4)
+    cluster.query("CREATE TABLE events (id int PRIMARY KEY)")
+    cluster.kill_node("log-0")
+    wait_for_members(cluster, {"log-1", "log-2", STANDBY})
+    cluster.query("INSERT INTO events VALUES (1)")
+    for name in ("log-1", "log-2", STANDBY):
+        cluster.kill_node(name)
+    # With log-0, this node is a majority of the first membership.
+    cluster.delete_node_data("log-1")
+    cluster.restart_node(*cluster.get_node_names("log"))
+    wait_until(cluster.is_healthy, "a healthy cluster", 120)
+    assert cluster.query("TABLE events") == [(1,)]

@@ -57,6 +57,7 @@ fn build_node_config(config: &ClusterConfig, data_directory: &Path) -> Result<No
         zone: String::new(),
         disk_budget: get_default_disk_budget(),
         memory_budget: get_default_memory_budget(),
+        standby: false,
         injected_latency_ms: 0,
         postgres_settings: cluster_settings.chain(["log_min_messages = fatal".to_owned()]).collect(),
     })

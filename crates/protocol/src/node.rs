@@ -8,19 +8,10 @@ use waterline_types::{Lsn, ProcessId};
 
 use crate::{ClusterConfig, NodeConfig, Role};
 
-const STANDBY_NAME_PREFIX: &str = "standby";
-
-impl NodeConfig {
-    /// A standby is no member of a new log, and replaces one that is dead.
-    pub fn is_standby(&self) -> bool {
-        self.role == Role::Log && self.name.starts_with(STANDBY_NAME_PREFIX)
-    }
-}
-
 impl ClusterConfig {
     /// Returns the members of a new or restored log.
     pub fn iter_initial_log_members(&self) -> impl Iterator<Item = &NodeConfig> {
-        self.iter_nodes(Role::Log).filter(|node| !node.is_standby())
+        self.iter_nodes(Role::Log).filter(|node| !node.standby)
     }
 }
 

@@ -92,10 +92,10 @@ async fn check_cluster_is_new(config: &ClusterConfig, log_nodes: &[&NodeConfig])
     for (node, report) in nodes.iter().zip(reports) {
         ensure!(report.is_none(), "{} is running; stop every node before a restore", node.name);
     }
-    if let Some(node) = log_nodes.iter().find(|node| node.role != Role::Log || node.is_standby()) {
+    if let Some(node) = log_nodes.iter().find(|node| node.role != Role::Log || node.standby) {
         anyhow::bail!("--log-node {} is not a log node, or is a standby", node.name);
     }
-    for node in nodes.iter().filter(|node| node.role != Role::Log || node.is_standby()).chain(log_nodes) {
+    for node in nodes.iter().filter(|node| node.role != Role::Log || node.standby).chain(log_nodes) {
         ensure!(
             node.data_directory.read_dir().map_or(true, |mut entries| entries.next().is_none()),
             "the data directory {} of {} is not empty; a restore needs empty ones, and loses every commit that is only in the log",

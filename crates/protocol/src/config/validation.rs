@@ -148,7 +148,8 @@ fn check_node(config: &ClusterConfig, node: &NodeConfig, earlier_nodes: &[NodeCo
         format!("{catalog_message} metadata nodes"),
     )?;
     let has_member = config.iter_initial_log_members().next().is_some();
-    require(!node.is_standby() || has_member, "name", "makes the node a standby, and so is every log node")?;
+    require(!node.standby || node.role == Role::Log, "standby", "applies only to log nodes")?;
+    require(!node.standby || has_member, "standby", "is set on every log node, so the log would have no member")?;
     for (key, budget) in [("disk_budget", node.disk_budget), ("memory_budget", node.memory_budget)] {
         require(budget >= MIN_BUDGET, key, format!("{budget} is below {MIN_BUDGET}; write a size such as \"16GiB\""))?;
     }
