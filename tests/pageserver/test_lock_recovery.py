@@ -13,6 +13,7 @@ ROW_COUNT = 200
 CREATE_ITEMS = f"""CREATE TABLE items (id int PRIMARY KEY, quantity int);
                    INSERT INTO items SELECT generate_series(1, {ROW_COUNT}), 0"""
 COUNT_UNLOCKED_ROWS = "SELECT count(*) FROM (SELECT FROM items FOR {} SKIP LOCKED)"
+COUNT_FREE_KEYS = "SELECT count(*) FROM generate_series(1, 64) AS key WHERE pg_try_advisory_xact_lock(key)"
 
 
 @pytest.fixture(scope="module")
@@ -66,7 +67,6 @@ def test_commit_and_waiter_continue_when_the_owner_pauses(shared_cluster: Cluste
 
 
 def test_locks_keep_their_modes_and_savepoints(shared_cluster: Cluster) -> None:
-    count_free_keys = "SELECT count(*) FROM generate_series(1, 64) AS key WHERE pg_try_advisory_xact_lock(key)"
     with open_sessions(shared_cluster, 0, 0, 1) as (holder, bulk_writer, contender):
         holder.run_checked(CREATE_ITEMS)
         holder.run_checked(
@@ -82,7 +82,7 @@ def test_locks_keep_their_modes_and_savepoints(shared_cluster: Cluster) -> None:
         holder.run_checked("SAVEPOINT second; DELETE FROM items WHERE id BETWEEN 91 AND 150")
         replace_owners(shared_cluster)
 
-        assert contender.run(count_free_keys) == "20"
+        assert contender.run(COUNT_FREE_KEYS) == "20"
         assert contender.run("SELECT id FROM events WHERE id <= 200 ORDER BY id FOR SHARE SKIP LOCKED") == "100 200"
         assert [contender.run(COUNT_UNLOCKED_ROWS.format(mode)) for mode in ("UPDATE", "SHARE")] == ["50", "90"]
         holder.run_checked("ROLLBACK TO second")
@@ -93,7 +93,7 @@ def test_locks_keep_their_modes_and_savepoints(shared_cluster: Cluster) -> None:
         assert contender.run("SELECT sum(quantity), (SELECT count(*) FROM events) FROM items") == "250,200"
         assert contender.run(COUNT_UNLOCKED_ROWS.format("UPDATE")) == str(ROW_COUNT)
         holder.run_checked("SELECT pg_advisory_unlock_all()")
-        wait_until(lambda: contender.run(count_free_keys) == "64")
+        wait_until(lambda: contender.run(COUNT_FREE_KEYS) == "64")
 
 
 def test_transaction_above_the_limit_loses_only_its_own_locks(shared_cluster: Cluster) -> None:
@@ -127,3 +127,32 @@ def test_cut_off_node_loses_its_locks_and_learns_its_outcomes(start_cluster) -> 
         network.heal()
         assert get_summary(commit) == "40001"
         assert contender.run("SELECT DISTINCT quantity FROM items") == "1"
+
+
+def test_refused_report_fails_everything_that_relies_on_its_locks(start_cluster) -> None:
+    cluster = start_cluster({"settings.retry_timeout_ms": 120_000, "settings.session_timeout_ms": 60_000})
+    with create_network(cluster) as network, open_sessions(cluster, 0, 0, 0, 1) as (reader, *writers, contender):
+        reader.run_checked(f"{CREATE_ITEMS}; CREATE TABLE refunds (amount int)")
+        reader.run_checked("BEGIN; SELECT * FROM items FOR UPDATE")
+        for writer, sql in zip(writers, ["INSERT INTO refunds VALUES (1)", "CREATE TABLE events ()"], strict=True):
+            writer.run_checked("SELECT pg_advisory_lock_shared(key) FROM generate_series(1, 64) AS key")
+            writer.run_checked(f"BEGIN; {sql}")
+        network.set_blocked_links(("compute-0", name) for name in cluster.get_node_names("pageserver"))
+        with pause_owner(cluster):
+            wait_until(lambda: contender.run(COUNT_UNLOCKED_ROWS.format("UPDATE")) != "0")
+            assert contender.run(COUNT_FREE_KEYS) != "0"
+            network.heal()
+            assert reader.run("SELECT * FROM items WHERE id = 1") == "40001"
+            for writer in writers:
+                assert "40001" in [writer.run("SELECT pg_advisory_unlock_all()"), writer.run("COMMIT")]
+        assert contender.run("SELECT count(*), to_regclass('events') IS NULL FROM refunds") == "0,t"
+
+
+def test_write_under_an_advisory_lock_commits_after_a_failover(shared_cluster: Cluster) -> None:
+    with open_sessions(shared_cluster, 0, 1) as (holder, contender):
+        holder.run_checked("CREATE TABLE refunds (amount int); SELECT pg_advisory_lock(0)")
+        holder.run_checked("BEGIN; INSERT INTO refunds VALUES (1)")
+        replace_owners(shared_cluster)
+        assert contender.run("SELECT pg_try_advisory_lock(0)") == "f"
+        assert holder.run("COMMIT") == "COMMIT"
+        assert contender.run("TABLE refunds") == "1"
