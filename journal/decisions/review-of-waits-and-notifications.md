@@ -17,6 +17,7 @@ DROP OWNED and ClickHouse's decimals were only read, and showed no fault.
 | After `pg_notify`, 12 of 20 listed waiters read after their wait | A notification counted as a write that ends the replay | Only data changes count | None |
 | The first query of a REPEATABLE READ transaction saw the commits during its table lock wait (`first_query_reads_after_wait`) | The transaction's position was requested after parsing | It takes the wait's position, unless DDL has followed. Taking it after DDL too would turn the usual wait behind a rewrite into 40001 | One request after such a wait |
 | `INSERT ... (b, a) VALUES (nextval(...), nextval(...)), ...` swapped the two values | Postponed calls ran in column order | The calls keep PostgreSQL's order | None |
+| `SELECT nextval('s'), (SELECT last_value FROM s)` returned the state from before the call (`sequence_scan_misses_own_values`) | The page was refreshed only at the query's start. The first guess, that only an INSERT's input ran ahead, was not enough | The scan refreshes it again after a call, and such an input does not run ahead | One request for each scan that follows a call |
 | With `backend_pool_size = 0`, UNLISTEN dropped 4 of 30 notifications that were committed just before it | The relay forwarded input before the feed had caught up | It waits first, and the queued notifications outlast the UNLISTEN | A read position before each transaction of a listener, as with the pool |
 | A function waits for a key while it holds its next statement's table lock, which can deadlock (`insert_check_holds_table_lock`) | Insert checks are deferred | Open | |
 

@@ -9,7 +9,7 @@ use waterline_types::ColumnMask;
 
 use crate::access::scan::{self, RowLocking};
 use crate::access::slot::{self, ScanHints};
-use crate::access::{ctid, relation};
+use crate::access::{ctid, relation, sequence};
 use crate::pg::ffi;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::snapshot;
@@ -108,7 +108,9 @@ unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
     let Some(state) = node.as_ref() else { return };
     match state.type_ {
         NodeTag::T_SeqScanState | NodeTag::T_IndexScanState | NodeTag::T_BitmapHeapScanState => {
-            let Some(slot) = slot::as_row_slot((*node.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot) else { return };
+            let Some(slot) = slot::as_row_slot((*node.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot) else {
+                return sequence::install_scan_refresh(node);
+            };
             let skips_handles =
                 !context.needs_handles && !context.is_cursor_position && !outputs_identifier(state.plan);
             // A filter hides how many rows the scan reads for those that it returns.

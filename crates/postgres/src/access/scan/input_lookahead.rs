@@ -220,8 +220,12 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, postponed_call
         // It then locks no other rows than under a hash join, which the planner may choose as well.
         NodeTag::T_LockRows => !super::skips_locked_rows(plan),
         NodeTag::T_TidScan => is_volatile((*plan.cast::<pg_sys::TidScan>()).tidquals.cast()),
-        NodeTag::T_SeqScan
-        | NodeTag::T_BitmapHeapScan
+        // A sequence's row is not versioned.
+        NodeTag::T_SeqScan => {
+            let relation = (*node.cast::<pg_sys::ScanState>()).ss_currentRelation;
+            (*(*relation).rd_rel).relkind as u8 == pg_sys::RELKIND_SEQUENCE
+        }
+        NodeTag::T_BitmapHeapScan
         | NodeTag::T_BitmapIndexScan
         | NodeTag::T_BitmapOr
         | NodeTag::T_Group

@@ -13,6 +13,7 @@ mod lock_order;
 mod ordered;
 mod page;
 mod ranges;
+mod scans;
 mod unchecked;
 
 use std::cell::{Cell, RefCell};
@@ -33,6 +34,7 @@ pub use self::lock_order::record_key_share_lock;
 pub use self::ordered::{StatementScope, queue_returns, require_checks};
 pub use self::page::{create_page, invalidate_cluster_state, read_page, refresh_page};
 pub use self::ranges::RangeCache;
+pub use self::scans::install_scan_refresh;
 pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
 use crate::ddl::locks::HeldLock;
 use crate::ddl::peers::{self, PeerRequest};
@@ -193,6 +195,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
             pg_sys::PreventCommandIfReadOnly(c"nextval()".as_ptr());
         }
         invalidate_cluster_state();
+        scans::invalidate_scanned_pages();
         let (id, (definition, cache_size)) = (get_sequence_id(sequence.0), get_definition(sequence.0));
         let value = if cache_size == 1 {
             ordered::take_value(sequence.0, definition)
@@ -301,6 +304,7 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
         });
         get_state().sequence_ranges.discard_range(sequence, lsn);
         invalidate_cluster_state();
+        scans::invalidate_scanned_pages();
         let request = PeerRequest::DiscardSequenceRange { sequence, lsn };
         crate::transaction::catalog::freshness::wait_for_lease_expiry(&peers::broadcast_committed_change(
             &request, true,
@@ -331,7 +335,7 @@ unsafe extern "C-unwind" fn refresh_scanned_sequences(
 ) -> bool {
     for entry in iter_pointers::<pg_sys::RangeTblEntry>(range_table) {
         if (*entry).relkind as u8 == pg_sys::RELKIND_SEQUENCE {
-            refresh_page(OpenRelation::open((*entry).relid, pg_sys::AccessShareLock).0);
+            scans::refresh_scanned_page(OpenRelation::open((*entry).relid, pg_sys::AccessShareLock).0);
         }
     }
     NEXT_PERMISSION_HOOK.is_none_or(|next_hook| call_guarded!(next_hook(range_table, permissions, raises_error)))
