@@ -24,8 +24,8 @@ DROP OWNED and ClickHouse's decimals were only read, and showed no fault.
 A queued function that had locked another row gives that lock up. Its snapshots up to that lock are from the wait, and the later ones are new. PostgreSQL
 gives the same history if it deschedules the backend just before that lock.
 
-From reading: a cancel request stays pending while a listener waits for a read position, which takes up to 10 s without the log. With `backend_pool_size = 0`
-it is lost, like one that precedes its statement.
+With the log paused, a cancel request stayed pending while a listener waited for a read position, and then gave 57014. With `backend_pool_size = 0`
+it is lost, like one that precedes its statement. That is a cost of the UNLISTEN fix.
 
 ## Changed expectations
 

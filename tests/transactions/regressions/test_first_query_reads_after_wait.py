@@ -14,6 +14,8 @@ CASES = {
     "lock": ("REPEATABLE READ; LOCK prices; SELECT amount FROM prices", b"11"),
     "weak_lock": ("REPEATABLE READ; LOCK prices IN ACCESS SHARE MODE; SELECT amount FROM prices", b"11"),
 }
+# Automatic ANALYZE during the wait counts as DDL, which the snapshot follows.
+MAX_TRIAL_COUNT = 3
 
 
 def run_transaction(url: str, statements: str, ddl: str = "") -> bytes | None:
@@ -29,7 +31,7 @@ def run_transaction(url: str, statements: str, ddl: str = "") -> bytes | None:
 @pytest.mark.parametrize("case_name", CASES)
 def test_snapshot_position(shared_cluster: Cluster, case_name: str) -> None:
     statements, expected = CASES[case_name]
-    assert run_transaction(shared_cluster.get_postgres_url(), statements) == expected
+    assert expected in (run_transaction(shared_cluster.get_postgres_url(), statements) for _ in range(MAX_TRIAL_COUNT))
 
 
 def test_snapshot_follows_a_rewrite(shared_cluster: Cluster) -> None:

@@ -18,6 +18,7 @@ EXPRESSIONS = {
 }
 ALL_WAITERS_SQL = f"{LOCK_WAITERS_SQL} OR wait_event = 'WaterlineGateway'"
 CLIENT_COUNT = 20
+MAX_REQUESTS_PER_ROW = 8
 
 
 def check_prices(url: str, expression: str) -> None:
@@ -35,7 +36,7 @@ def check_prices(url: str, expression: str) -> None:
             holder.execute("UPDATE charges SET amount = 1 WHERE id = 1")
             for waiter in waiters:
                 waiter.pgconn.send_query(b"SELECT charge_price()")
-            wait_until(lambda: observer.execute(LOCK_WAITERS_SQL).rowcount, "a listed lock wait")
+            wait_until(lambda: observer.execute(LOCK_WAITERS_SQL).rowcount >= MAX_REQUESTS_PER_ROW, "the listed waits")
             wait_until(lambda: observer.execute(ALL_WAITERS_SQL).rowcount == CLIENT_COUNT, "the waits of all clients")
             listed_pids = observer.execute("SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'").fetchall()
             observer.execute("UPDATE prices SET amount = 11")
