@@ -70,6 +70,36 @@ pub unsafe fn has_immutable_procedure(query: *mut pg_sys::Query) -> bool {
     is_found
 }
 
+/// Returns whether the foldable `expression` could be null although none of its parameters is.
+unsafe fn may_compute_null(expression: *mut Node) -> bool {
+    use NodeTag::*;
+    // The built-in operators and casts of dates, numbers, strings and intervals always return a value.
+    let is_total = |function: Oid, arguments| {
+        function.to_u32() < pg_sys::FirstNormalObjectId
+            && ffi::iter_pointers::<Node>(arguments).next().is_some_and(|argument| {
+                let (mut category, mut is_preferred) = (0, false);
+                pg_sys::get_type_category_preferred(pg_sys::exprType(argument), &mut category, &mut is_preferred);
+                b"DNST".contains(&(category as u8))
+            })
+    };
+    let mut may_be_null = false;
+    visit_nodes(expression, &mut |node| {
+        may_be_null |= match (*node).type_ {
+            T_ArrayCoerceExpr | T_ArrayExpr | T_CaseTestExpr | T_CoerceViaIO => false,
+            T_Const | T_List | T_Param | T_RelabelType => false,
+            T_FuncExpr => {
+                use pg_sys::CoercionForm::{COERCE_EXPLICIT_CAST, COERCE_IMPLICIT_CAST};
+                let call = &*node.cast::<pg_sys::FuncExpr>();
+                !matches!(call.funcformat, COERCE_EXPLICIT_CAST | COERCE_IMPLICIT_CAST)
+                    || !is_total(call.funcid, call.args)
+            }
+            T_OpExpr => !is_total((*node.cast::<pg_sys::OpExpr>()).opno, (*node.cast::<pg_sys::OpExpr>()).args),
+            _ => true,
+        }
+    });
+    may_be_null
+}
+
 /// Returns whether a foldable argument of `node` decides if another one is evaluated.
 unsafe fn has_foldable_condition(node: *mut Node) -> bool {
     let list_nodes = |list| Vec::from_iter(ffi::iter_pointers::<Node>(list));
@@ -106,7 +136,7 @@ unsafe extern "C-unwind" fn needs_values(node: *mut Node, context: *mut c_void) 
     let (Some(&Node { type_: tag }), analysis) = (node.as_ref(), context.cast::<Analysis>()) else { return false };
     if (tag == T_Param || is_scalar_expression(tag)) && is_foldable(node) {
         (*analysis).add_foldable_expression(node);
-        return false;
+        return !(*analysis).accepts_null && may_compute_null(node);
     }
     let accepts_null = (*analysis).accepts_null;
     (*analysis).accepts_null = match tag {
@@ -132,9 +162,9 @@ impl Folding {
     pub unsafe fn analyze(nodes: &[PlanNode]) -> Option<Self> {
         let mut analysis = Analysis { folding: Self::default(), calls: Vec::new(), accepts_null: true };
         for node in nodes {
-            let is_gated = (*node.plan).type_ == NodeTag::T_Result
-                && ffi::iter_pointers((*node.plan.cast::<pg_sys::Result>()).resconstantqual.cast())
-                    .any(|each| is_foldable(each));
+            // Only a list of conditions has bare expressions as its elements.
+            let lists = node.expressions.iter().filter(|list| pgrx::is_a(list.cast(), NodeTag::T_List));
+            let is_gated = lists.flat_map(|&list| ffi::iter_pointers(list)).any(|condition| is_foldable(condition));
             if is_gated || node.expressions.iter().any(|list| needs_values(list.cast(), (&raw mut analysis).cast())) {
                 return None;
             }
