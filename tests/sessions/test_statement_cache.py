@@ -156,6 +156,10 @@ def test_values_do_not_change_the_meaning(pair: ServerPair, begin: str) -> None:
             pair.run_queries(begin and "COMMIT")
 
 
+def test_deep_expression_does_not_exhaust_the_stack(pair: ServerPair) -> None:
+    pair.cache_template("SELECT {}" + " + id" * 1000 + " FROM items WHERE id = 1", [1])
+
+
 def test_random_tokens_are_read_as_by_postgres(pair: ServerPair) -> None:
     generator = random.Random(1)
     tokens = ["{}", "{}", "{}.{}", ".{}", "{}e{}", "0x{}", "'{}'", "'{}''a'", "E'{}\\\\'", "e'\\{}'", "B'1'", "U&'{}'"]

@@ -10,7 +10,7 @@ use super::folding::{self, Folding};
 use super::lexer::Literal;
 use super::literals::LiteralParameters;
 use super::selectivity;
-use super::trees::{list_plan_nodes, visit_nodes};
+use super::trees::{is_shallow, list_plan_nodes, visit_nodes};
 use crate::access::relation;
 use crate::access::scan::suppress_planner_error;
 use crate::pg::ffi;
@@ -32,6 +32,8 @@ pub struct Entry {
     pub literals: LiteralParameters,
     /// In the order of the analysis.
     pub locks: Vec<TableLock>,
+    /// Otherwise `locks` is empty, and the entry must not be cached.
+    pub is_shallow: bool,
     generic_plan: OnceCell<Option<GenericPlan>>,
 }
 
@@ -93,8 +95,8 @@ impl Entry {
         types: &[Oid],
         literals: LiteralParameters,
     ) -> Self {
-        let mut locks = Vec::new();
-        visit_nodes(queries.cast(), &mut |node| {
+        let (mut locks, is_shallow) = (Vec::new(), is_shallow(queries.cast()));
+        visit_nodes(if is_shallow { queries.cast() } else { null_mut() }, &mut |node| {
             if (*node).type_ == NodeTag::T_Query {
                 append_locks((*node.cast::<Query>()).rtable, &mut locks);
             }
@@ -112,7 +114,7 @@ impl Entry {
             true,
         );
         pg_sys::SaveCachedPlan(source);
-        Self { source, literals, locks, generic_plan: OnceCell::new() }
+        Self { source, literals, locks, is_shallow, generic_plan: OnceCell::new() }
     }
 
     /// Returns the rewritten query, unless the statement is a utility or a rule has changed it to anything but one of its kind.

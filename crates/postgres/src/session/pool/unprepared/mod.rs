@@ -174,10 +174,11 @@ unsafe fn analyze_text(statement: &Statement, text: &CStr, stub: *mut Query) -> 
             let tree = entry::parse_statement(text);
             ANALYZED_TAG.set(Some(pg_sys::CreateCommandTag((*tree).stmt)));
             *stub = *pg_sys::parse_analyze_fixedparams(tree, text.as_ptr(), std::ptr::null(), 0, null_mut());
-            (*stub).utilityStmt.is_null().then(|| Rc::new(Entry::from_query(stub, text, literals)))
+            ((*stub).utilityStmt.is_null() && trees::is_shallow(stub.cast()))
+                .then(|| Rc::new(Entry::from_query(stub, text, literals)))
         }
     });
-    let is_cacheable = |entry: &Rc<Entry>| is_repeatable && entry.get_query().is_some();
+    let is_cacheable = |entry: &Rc<Entry>| is_repeatable && entry.is_shallow && entry.get_query().is_some();
     store::record_build(&statement.key, environment, entry.clone().filter(is_cacheable));
     let entry = entry.filter(|_| matches!(statement.form, Form::Parse { .. }))?;
     Some(Substitute { entry, is_generic: false, parameters: null_mut() })

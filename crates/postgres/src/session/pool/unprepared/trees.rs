@@ -28,6 +28,24 @@ pub unsafe fn visit_nodes(node: *mut Node, mut visit: &mut dyn FnMut(*mut Node))
     visit_node(node, (&raw mut visit).cast());
 }
 
+/// Returns whether `node` has so few levels that the cache's traversals, whose stack frames are large, cannot exhaust the stack.
+pub unsafe fn is_shallow(node: *mut Node) -> bool {
+    const MAX_DEPTH: usize = 200;
+    #[pg_guard]
+    unsafe extern "C-unwind" fn is_too_deep(node: *mut Node, parent_depth: *mut c_void) -> bool {
+        let mut depth = *parent_depth.cast::<usize>() + 1;
+        match node.as_ref().map(|node| node.type_) {
+            None => false,
+            Some(_) if depth > MAX_DEPTH => true,
+            Some(NodeTag::T_Query) => {
+                pg_sys::query_tree_walker_impl(node.cast(), Some(is_too_deep), (&raw mut depth).cast(), 0)
+            }
+            Some(_) => pg_sys::expression_tree_walker_impl(node, Some(is_too_deep), (&raw mut depth).cast()),
+        }
+    }
+    !is_too_deep(node, std::ptr::from_mut(&mut 0_usize).cast())
+}
+
 /// Returns whether a node with `tag` only computes a value from its arguments.
 pub fn is_scalar_expression(tag: NodeTag) -> bool {
     use NodeTag::*;
@@ -91,7 +109,9 @@ unsafe fn append_plan_nodes(plan: *mut Plan, nodes: &mut Vec<PlanNode>) -> Optio
         | T_Unique => Vec::new(),
         _ => return None,
     };
-    nodes.push(PlanNode { plan, expressions: [vec![targetlist, qual], other_expressions].concat() });
+    let expressions = [vec![targetlist, qual], other_expressions].concat();
+    expressions.iter().all(|expression| is_shallow(expression.cast())).then_some(())?;
+    nodes.push(PlanNode { plan, expressions });
     Some(())
 }
 
