@@ -16,6 +16,9 @@ const MAX_COMMON_ROW_COUNT: f32 = 100.0;
 const MAX_COMMON_FRACTION: f32 = 0.01;
 const MAX_SKEW_FACTOR: f32 = 4.0;
 
+/// `MIN_ARRAY_SIZE_FOR_HASHED_SAOP` in `optimizer/util/clauses.c`.
+const MIN_HASHED_LIST_LENGTH: usize = 9;
+
 unsafe fn has_parameter<T>(expression: *mut T) -> bool {
     let mut is_found = false;
     visit_nodes(expression.cast(), &mut |node| {
@@ -23,6 +26,26 @@ unsafe fn has_parameter<T>(expression: *mut T) -> bool {
             && (*node.cast::<pg_sys::Param>()).paramkind == pg_sys::ParamKind::PARAM_EXTERN;
     });
     is_found
+}
+
+/// Returns whether `expression` has an IN list that PostgreSQL would hash if it had the values. A generic plan builds and
+/// searches that list for each row.
+unsafe fn has_long_list(expression: *mut pg_sys::List) -> bool {
+    let mut is_found = false;
+    visit_nodes(expression.cast(), &mut |node| {
+        if (*node).type_ == NodeTag::T_ScalarArrayOpExpr {
+            let mut parameter_count = 0;
+            visit_nodes(node, &mut |child| parameter_count += usize::from((*child).type_ == NodeTag::T_Param));
+            is_found |= parameter_count >= MIN_HASHED_LIST_LENGTH;
+        }
+    });
+    is_found
+}
+
+/// Returns whether `statement` sorts rows to return the first few. For many rows the planner would use an index in that order.
+unsafe fn has_limited_sort(statement: &PlannedStmt) -> bool {
+    let tags = std::iter::successors(statement.planTree.as_ref(), |plan| plan.lefttree.as_ref()).map(|plan| plan.type_);
+    tags.skip_while(|&tag| tag != NodeTag::T_Limit).any(|tag| tag == NodeTag::T_Sort)
 }
 
 /// Returns the number of the column that `condition` tests for equality with one value, or with a list of known length.
@@ -84,7 +107,7 @@ unsafe fn is_scan_independent(statement: &PlannedStmt, scan: &pg_sys::Scan) -> b
         // The table is sorted by this key, so no plan reads a range of it faster.
         let is_row_key = (*index.rd_index).indisprimary && relation::is_stored(table.as_ptr());
         if is_row_key && is_only_table && get_key_numbers(&index).len() == 1 && conditions.is_empty() {
-            return true;
+            return !has_limited_sort(statement) || !has_parameter(scan.indexqualorig);
         }
         conditions.extend(ffi::iter_pointers::<Node>(scan.indexqualorig));
     }
@@ -103,7 +126,10 @@ unsafe fn is_scan_independent(statement: &PlannedStmt, scan: &pg_sys::Scan) -> b
 /// Returns whether the planner would choose `node` of `statement` for any values.
 pub unsafe fn is_independent_of_values(statement: &PlannedStmt, node: &PlanNode) -> bool {
     let has_no_parameters = || !node.expressions.iter().any(|&expression| has_parameter(expression));
+    let is_index_scan = (*node.plan).type_ == NodeTag::T_IndexScan;
+    let key_conditions = is_index_scan.then(|| (*node.plan.cast::<pg_sys::IndexScan>()).indexqualorig);
     match (*node.plan).type_ {
+        _ if node.expressions.iter().any(|&list| Some(list) != key_conditions && has_long_list(list)) => false,
         NodeTag::T_IndexScan | NodeTag::T_SeqScan => is_scan_independent(statement, &*node.plan.cast()),
         NodeTag::T_Limit => (*(*node.plan).lefttree).plan_rows <= 1.0 || has_no_parameters(),
         // The arguments can determine the number of rows.
