@@ -1,6 +1,6 @@
 //! Estimates from the local plan whether a query server would be faster.
 
-use pgrx::pg_sys::{self, NodeTag, Plan, PlannedStmt, Query};
+use pgrx::pg_sys::{self, Bitmapset, Expr, NodeTag, Plan, PlannedStmt, Query};
 
 use super::Result;
 use super::query::get_range_entry;
@@ -17,6 +17,10 @@ pub struct ReadEstimate {
     pub local_row_count: f64,
     /// A query server has no index. It is only certain to skip the files outside a range of the primary key.
     remote_row_count: f64,
+    /// The executor parameters of the index scans that compare none of them for equality.
+    range_parameters: *mut Bitmapset,
+    /// The results of uncorrelated subqueries. The other executor parameters come from outer rows.
+    constant_parameters: *mut Bitmapset,
 }
 
 impl ReadEstimate {
@@ -28,13 +32,16 @@ impl ReadEstimate {
         estimate
     }
 
-    pub fn check_gain(&self, query: &Query, plan: &Plan) -> Result<()> {
+    pub unsafe fn check_gain(&self, query: &Query, plan: &Plan) -> Result<()> {
         // Such a plan is bound by the client, and would lose its fast start.
         let is_streaming = !query.hasAggs && plan.startup_cost * 2.0 < plan.total_cost;
         if is_streaming && plan.plan_rows > self.local_row_count * MAX_STREAMED_SHARE {
             Err("the query returns a large share of the rows that it reads".to_owned())
         } else if self.remote_row_count > self.local_row_count * SCANNED_ROWS_PER_LOOKUP {
             Err("indexes select a small share of the rows that a query server would scan".to_owned())
+        } else if !pg_sys::bms_is_subset(self.range_parameters, self.constant_parameters) {
+            Err("an index serves a join without an equality, for which a query server compares all pairs of rows"
+                .to_owned())
         } else {
             Ok(())
         }
@@ -44,6 +51,11 @@ impl ReadEstimate {
     unsafe fn add_plan(&mut self, statement: &PlannedStmt, plan: *mut Plan, loop_count: Option<f64>) {
         let Some(node) = plan.as_ref() else { return };
         pg_sys::check_stack_depth();
+        for subplan in ffi::iter_pointers::<pg_sys::SubPlan>(node.initPlan) {
+            for id in ffi::iter_integers((*subplan).setParam) {
+                self.constant_parameters = pg_sys::bms_add_member(self.constant_parameters, id);
+            }
+        }
         let mut add_child = |child| self.add_plan(statement, child, loop_count);
         match node.type_ {
             NodeTag::T_SeqScan | NodeTag::T_IndexScan | NodeTag::T_BitmapHeapScan => {
@@ -78,5 +90,40 @@ impl ReadEstimate {
             && (*plan.cast::<pg_sys::IndexScan>()).indexid == pg_sys::RelationGetPrimaryKeyIndex(table.as_ptr(), false);
         self.local_row_count += row_count * loop_count.unwrap_or(1.0);
         self.remote_row_count += if is_key_range { row_count } else { table_row_count };
+        self.range_parameters = pg_sys::bms_join(self.range_parameters, find_range_parameters(plan));
     }
+}
+
+/// Returns the executor parameters in the index conditions of `scan`, unless it has an equality for a hash join.
+unsafe fn find_range_parameters(scan: *mut Plan) -> *mut Bitmapset {
+    let index_conditions = match (*scan).type_ {
+        NodeTag::T_IndexScan => (*scan.cast::<pg_sys::IndexScan>()).indexqualorig,
+        NodeTag::T_BitmapHeapScan => (*scan.cast::<pg_sys::BitmapHeapScan>()).bitmapqualorig,
+        _ => return std::ptr::null_mut(),
+    };
+    let is_join_key = |condition: *mut Expr| {
+        (*condition).type_ == NodeTag::T_OpExpr
+            && pg_sys::get_oprjoin((*condition.cast::<pg_sys::OpExpr>()).opno).to_u32() == pg_sys::F_EQJOINSEL
+            && !collect_parameters(condition.cast()).is_null()
+    };
+    let has_join_key = ffi::iter_pointers(index_conditions).chain(ffi::iter_pointers((*scan).qual)).any(is_join_key);
+    if has_join_key { std::ptr::null_mut() } else { collect_parameters(index_conditions.cast()) }
+}
+
+/// Unlike `pull_paramids`, omits the statement's `$1` and so on.
+unsafe fn collect_parameters(node: *mut pg_sys::Node) -> *mut Bitmapset {
+    #[pgrx::pg_guard]
+    unsafe extern "C-unwind" fn visit_node(node: *mut pg_sys::Node, context: *mut std::ffi::c_void) -> bool {
+        if node.as_ref().is_some_and(|node| node.type_ == NodeTag::T_Param)
+            && let parameter = &*node.cast::<pg_sys::Param>()
+            && parameter.paramkind == pg_sys::ParamKind::PARAM_EXEC
+        {
+            let ids = context.cast::<*mut Bitmapset>();
+            *ids = pg_sys::bms_add_member(*ids, parameter.paramid);
+        }
+        pg_sys::expression_tree_walker(node, Some(visit_node), context)
+    }
+    let mut ids = std::ptr::null_mut::<Bitmapset>();
+    visit_node(node, (&raw mut ids).cast());
+    ids
 }
