@@ -151,7 +151,13 @@ impl Event {
         let table = (*target).ri_RelationDesc;
         let trigger = ffi::get_triggers(table).iter().find(|trigger| trigger.tgoid.to_u32() == self.trigger_oid);
         let trigger = *trigger.expect("the block's lock on a table keeps its triggers");
-        let mut trigger = pg_sys::Trigger { tgenabled: pg_sys::TRIGGER_FIRES_ALWAYS as _, ..trigger };
+        // A queued event stays deferred after ALTER CONSTRAINT, which does not lock the referenced table.
+        let mut trigger = pg_sys::Trigger {
+            tgenabled: pg_sys::TRIGGER_FIRES_ALWAYS as _,
+            tgdeferrable: true,
+            tginitdeferred: true,
+            ..trigger
+        };
         let mut only_trigger = pg_sys::TriggerDesc {
             triggers: &mut trigger,
             numtriggers: 1,
