@@ -92,10 +92,18 @@ impl Exchange<'_> {
                 (backends.register_request(self.backend.key.pid, row_hash), lock.map(|lock| self.take_row_ticket(lock)))
             }
         };
+        let (pools, is_reserve) = (&self.scheduler.pools, self.backend.is_reserve);
         tokio::select! {
             biased;
             reply = self.backend.link.execute_request(self.channel, request) => return reply,
             () = guard.wait_for_eviction() => {}
+            // The row's holder may be the session that needs this backend.
+            () = pools.wait_for_reserve_contention(), if is_reserve => {
+                return Err(error!(
+                    Overloaded,
+                    "all of max_backends are in use, and this wait for a row lock holds the reserve backend that another transaction needs"
+                ));
+            }
         }
         self.retry_throttle.record_refusal();
         Err(error!(
