@@ -10,3 +10,25 @@ the block then fired the event without a snapshot, where errors are fatal. The e
 **A row's waiter kept the reserve backend from the row's holder.** DDL waited for two blocks, and its own waiters had all backends. One block took the reserve and waited
 for a row of the other. No deadlock detector sees the wait for a backend, so the node stalled for `max_queue_wait_ms`. That wait now fails with 40001 after 1 s, if
 another session needs the reserve. PostgreSQL would fail neither. Not tried: more reserve backends, which as many waiters would fill.
+
+**A hot row's throughput collapsed at `max_backends`.** The holder left its backend after each statement, and queued behind waiters that took it until their eviction.
+A block with row locks now keeps its backend while the node is at that limit and waits use half of their budget. The table has commits in 20 s by 24 clients that
+update the same two rows, with `max_backends = 8`. It affects only speed, so it has no test.
+
+| Variant | Commits |
+|---|---|
+| Before | 63, 71, 59 |
+| After, in alternating runs | 263, 324, 230 |
+| `waterline.enable_detached_blocks = off` | 919 |
+
+The cause of the remaining gap was not found. A holder still leaves the reserve backend, and one that has gone on to a follower's batch.
+
+## What found nothing
+
+- About 38,000 random batches in simple, extended, prepared and pipelined form, against stock PostgreSQL: savepoints, deferred keys, SET LOCAL, roles, cursors, chains
+  and errors, with a second session that probed locks and settings. Twice only PostgreSQL waited in FOR KEY SHARE SKIP LOCKED. An earlier run found the table lock of a
+  repeated first statement, which the author had just fixed.
+- 23 DDL statements against three kinds of open block, from either node, with detaching on and off. Also DROP DATABASE and templates.
+- Transfers by 24 clients under cancellation, timeouts, disconnections, DDL, and kills of log nodes and page servers.
+- A backend's crash, and DDL that skips a paused node with open blocks.
+- `program-test` with seeds 770001 to 770019 (1,679 valid histories, one undecided), and `isolation-test` with seed 770001.

@@ -69,6 +69,10 @@ impl BlockedBackends {
         Self { budget: (max_backend_count * 3 / 4).max(1), state: Mutex::default() }
     }
 
+    pub fn is_half_of_budget_used(&self) -> bool {
+        2 * self.state.lock().waits.len() >= self.budget
+    }
+
     /// Must precede each lock request that may wait, unless it is part of a speculation.
     pub fn register_request(&self, backend_pid: i32, row_hash: u64) -> WaitGuard<'_> {
         self.insert_wait(&mut self.state.lock(), backend_pid, row_hash)

@@ -123,6 +123,11 @@ impl OwnedQueue {
         self.is_used
     }
 
+    /// After a completion, returns whether the backend has gone on to a follower's batch.
+    pub fn is_used(&self) -> bool {
+        self.is_used
+    }
+
     /// Returns the follower whose batch the backend has gone on to, if any.
     pub(super) fn take_follower(&mut self) -> Option<oneshot::Sender<Option<Box<Backend>>>> {
         let mut state = self.is_used.then(|| self.shared.state.lock())?;

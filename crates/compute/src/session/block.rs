@@ -40,6 +40,16 @@ impl PooledSession {
         self.state.block = completion.block.take();
     }
 
+    /// Returns true for a detached block with row locks, while waiters of row locks exhaust `max_backends`. Each of its statements
+    /// would otherwise queue behind more of them, until those are evicted.
+    pub(super) fn should_block_keep_backend(&self) -> bool {
+        self.pool.is_at_max_backends()
+            && get_request_number(self.state.block.as_ref()) > 0
+            && !self.state.has_failed_block()
+            && self.backend.as_ref().is_some_and(|own| !(own.is_reserve || own.was_signaled || own.queue.is_used()))
+            && self.scheduler.blocked_backends.is_half_of_budget_used()
+    }
+
     /// Executes the `request` of `Outcome::Unvalidated`. After a failure the block is as it was before the batch.
     pub(super) async fn validate_statements(
         &mut self,
