@@ -84,12 +84,16 @@ CONDITIONS_BY_INDEX = {
         "title % 'Item c4ca4238'",
         "title %> 'c4ca423'",
         "title LIKE '%tem%' AND title LIKE '%00a%'",
+        "title LIKE ANY ('{%00a%,%f1%,%1234%}')",
+        "title LIKE '%00a%' OR title ~ 'abc' AND title LIKE 'Item%' OR title % 'Item c4ca4238'",
     ],
     "gin (pairs)": ["pairs @> 'a=>2, b0=>NULL'", "pairs ?& '{a,b1}'", "pairs ?| '{b1,b2}'", "pairs @> ''"],
     "gin (quantity, price, mood, duration, code, numbers)": [
         *(f"{name} {operator} {value}" for name, value in SCALARS.items() for operator in ("<", "<=", "=", ">=", ">")),
         "quantity BETWEEN -50 AND 50 AND price > 3 AND numbers @> '{7}'",
         "quantity IN (1, 2) OR numbers @> '{-5}' OR id = 9",
+        "quantity = ANY (ARRAY(SELECT generate_series(-99, 99, 2))) AND price = ANY ('{1.25,NULL,3.75}')",
+        "quantity < ANY ('{-90,-95}') OR price > 69",
     ],
     "gin (to_tsvector('simple', title), (document -> 'list')) WHERE quantity > 0": [
         "quantity > 0",
@@ -200,4 +204,36 @@ def test_random_text_searches_match_stock(oracle: Oracle) -> None:
         """INSERT INTO texts SELECT n, format('a%s b%s c%s d%s e%s', n % 2, n % 7, n % 301, n / 3000, n)::tsvector
             FROM generate_series(1, 12000) n""",
         *(f"SELECT count(*), sum(id::int) FROM texts WHERE words @@ '{generate_query(3)}'" for _ in range(100)),
+    )
+
+
+def test_array_elements_share_searches(oracle: Oracle) -> None:
+    element_count = 10_000
+    condition = f"value = ANY (ARRAY(SELECT generate_series(1, {element_count})))"
+    oracle.check_statements(
+        "ROLLBACK; CREATE TABLE hashed AS SELECT n % 500 * 30 AS value FROM generate_series(1, 2000) n",
+        "CREATE INDEX ON hashed USING hash (value)",
+    )
+    [(byte_count,)] = oracle.stored.execute(
+        f"""SELECT (SELECT sum(total_bytes) FROM pg_backend_memory_contexts
+                    WHERE name = 'Waterline inverted index query' AND value > 0)
+            FROM hashed WHERE {condition} LIMIT 1""".encode()
+    ).fetchall()
+    assert byte_count < 256 * element_count
+    oracle.check_statements(f"SELECT value FROM hashed WHERE {condition}")
+
+
+def test_search_after_error_in_array_element(oracle: Oracle) -> None:
+    oracle.check_statements(
+        "ROLLBACK; CREATE TABLE digests AS SELECT md5(n::text) AS digest FROM generate_series(1, 2000) n",
+        "CREATE INDEX ON digests USING gin (digest gin_trgm_ops)",
+        """CREATE FUNCTION count_matches(patterns text[]) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            RETURN (SELECT count(*) FROM digests WHERE digest ~ ANY ((SELECT patterns)::text[]));
+            EXCEPTION WHEN invalid_regular_expression THEN RETURN -1; END $$""",
+        """SELECT n, count_matches(ARRAY['abc', CASE n % 2 WHEN 0 THEN '(' ELSE n::text END])
+            FROM generate_series(100, 120) n""",
+        # The inner searches run between the branches of the outer one.
+        """SELECT digest FROM digests WHERE digest LIKE '%fff%'
+            OR digest ~ (SELECT 'ab' || abs(count_matches('{abc,(}')))
+            OR digest ~* (SELECT 'c' || count_matches('{abc,123}'))""",
     )

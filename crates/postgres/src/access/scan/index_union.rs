@@ -46,6 +46,21 @@ pub unsafe fn add_union_branch(bitmap: *mut pg_sys::TIDBitmap, branch: impl Into
     pg_sys::tbm_add_page(bitmap, number);
 }
 
+/// Adds the result of `build_branch`. If the last pending branch is a search that satisfies `can_extend`, `build_branch`
+/// receives that search, and its result replaces it. `can_extend` must accept only branches of `bitmap`.
+pub unsafe fn add_search_branch(
+    bitmap: *mut pg_sys::TIDBitmap,
+    can_extend: impl FnOnce(&InvertedScan) -> bool,
+    build_branch: impl FnOnce(Option<InvertedScan>) -> Branch,
+) {
+    let last_branch = (PENDING_BRANCHES.borrow_mut().last_entry())
+        .filter(|entry| entry.get().search.as_ref().is_some_and(can_extend))
+        .map(|entry| entry.remove_entry());
+    let Some((number, last_branch)) = last_branch else { return add_union_branch(bitmap, build_branch(None)) };
+    let branch = build_branch(last_branch.search);
+    PENDING_BRANCHES.borrow_mut().insert(number, branch);
+}
+
 pub(super) fn clear_branches() {
     PENDING_BRANCHES.take();
 }

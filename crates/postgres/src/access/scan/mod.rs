@@ -24,7 +24,7 @@ use waterline_types::{ColumnMask, Direction, KeyRange, Lsn};
 
 pub use self::batch_locks::{RowLocking, lock_all_or_none, lock_provisionally, lock_tables_if_free};
 pub use self::early_errors::suppress_planner_error;
-pub use self::index_union::{IndexUnion, add_union_branch};
+pub use self::index_union::{IndexUnion, add_search_branch, add_union_branch};
 pub use self::input_lookahead::{
     has_unstable_subplan, install_input_lookahead, install_lock_lookahead, is_plain_insert,
 };

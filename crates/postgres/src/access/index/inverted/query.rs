@@ -13,6 +13,8 @@ use crate::pg::ffi;
 
 /// A Boolean consistent function is tried with every combination of up to this many unknown terms.
 const MAX_ENUMERATED_TERMS: usize = 8;
+/// A query with this many terms or alternatives takes no further alternative, since each candidate is checked against all.
+const MAX_COMBINED_TERMS: usize = 64;
 
 /// Whether a row has a term. The representation is that of `GinTernaryValue`, and for the first two that of `bool`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -128,28 +130,45 @@ pub struct Query {
     /// Holds what the operator classes have extracted.
     context: pg_sys::MemoryContext,
     pub terms: Vec<Term>,
-    conditions: Vec<Condition>,
+    /// A row may match if it satisfies all conditions of any alternative.
+    alternatives: Vec<Vec<Condition>>,
 }
 
 impl Query {
     pub unsafe fn new(index: Relation, layout: &TokenLayout, arguments: impl Iterator<Item = QueryArgument>) -> Self {
         // After an error, a scan's state is dropped later than the executor's memory.
         let context = ffi::create_context(pg_sys::TopMemoryContext, c"Waterline inverted index query");
-        let mut query = Self { context, terms: Vec::new(), conditions: Vec::new() };
+        let mut query = Self { context, terms: Vec::new(), alternatives: Vec::new() };
+        query.add_alternative(index, layout, arguments);
+        query
+    }
+
+    pub(super) fn can_add_alternative(&self) -> bool {
+        self.terms.len().max(self.alternatives.len()) < MAX_COMBINED_TERMS
+    }
+
+    /// Extends the query to the rows that satisfy all of `arguments`.
+    pub(super) unsafe fn add_alternative(
+        &mut self,
+        index: Relation,
+        layout: &TokenLayout,
+        arguments: impl Iterator<Item = QueryArgument>,
+    ) {
+        let mut conditions = Vec::new();
         for argument in arguments {
-            let _switch = ffi::ContextSwitch::new(context);
-            let (first_term, column) = (query.terms.len(), &layout.columns[argument.column_index]);
+            let _switch = ffi::ContextSwitch::new(self.context);
+            let (first_term, column) = (self.terms.len(), &layout.columns[argument.column_index]);
             let (needs_term, consistent) = match argument.value {
                 None => (true, None),
                 Some(value) if layout.is_hash => {
-                    query.add_hash_term(index, column, argument.type_oid, value);
+                    self.add_hash_term(index, column, argument.type_oid, value);
                     (true, None)
                 }
-                Some(value) => query.add_gin_terms(index, column, &argument, value),
+                Some(value) => self.add_gin_terms(index, column, &argument, value),
             };
-            query.conditions.push(Condition { terms: first_term..query.terms.len(), needs_term, consistent });
+            conditions.push(Condition { terms: first_term..self.terms.len(), needs_term, consistent });
         }
-        query
+        self.alternatives.push(conditions);
     }
 
     unsafe fn add_hash_term(&mut self, index: Relation, column: &TokenColumn, type_oid: Oid, value: Datum) {
@@ -222,11 +241,12 @@ impl Query {
 
     /// `presences` has an element for each term.
     pub(super) unsafe fn may_match(&self, presences: &[Presence]) -> bool {
-        self.conditions.iter().all(|condition| {
+        let may_satisfy = |condition: &Condition| {
             let presences = &presences[condition.terms.clone()];
             (!condition.needs_term || presences.iter().any(|&presence| presence != Presence::Absent))
                 && condition.consistent.as_ref().is_none_or(|consistent| consistent.may_match(presences))
-        })
+        };
+        self.alternatives.iter().any(|conditions| conditions.iter().all(may_satisfy))
     }
 
     /// Returns whether a row that has none of the terms may match, so that the entries cannot find all matches.

@@ -12,7 +12,7 @@ use super::query::{Query, QueryArgument};
 use super::search::Search;
 use crate::access::index::scan::{count_search, get_conditions};
 use crate::access::relation::{self, TableLayout};
-use crate::access::scan::{KeySet, SlotScan, add_union_branch};
+use crate::access::scan::{KeySet, SlotScan, add_search_branch};
 use crate::access::slot;
 use crate::transaction::{self, snapshot};
 
@@ -31,11 +31,14 @@ pub struct InvertedScan {
     layout: Rc<TableLayout>,
     /// The bitmap index scan keeps it open.
     index: Relation,
+    /// Only its address is used.
+    bitmap: *mut pg_sys::TIDBitmap,
     query: Rc<Query>,
     /// `None` until the first row is requested. The current search is last.
     searches: Option<Vec<(Search, RowSelection)>>,
 }
 
+/// Is called for each element of an `ANY` array and each arm of an OR. Consecutive calls for one index share a search.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn add_bitmap_branch(descriptor: IndexScanDesc, bitmap: *mut pg_sys::TIDBitmap) -> i64 {
     let index = (*descriptor).indexRelation;
@@ -49,12 +52,26 @@ pub unsafe extern "C-unwind" fn add_bitmap_branch(descriptor: IndexScanDesc, bit
         value: (key.sk_flags as u32 & pg_sys::SK_ISNULL == 0).then_some(key.sk_argument),
     });
     let tokens = layout.get_index((*index).rd_id).tokens.as_ref().expect("the index is inverted");
-    let query = Rc::new(Query::new(index, tokens, arguments));
-    if query.needs_table_scan() {
-        add_union_branch(bitmap, SlotScan::for_table(table.as_ptr(), std::ptr::null(), false));
-    } else {
-        add_union_branch(bitmap, InvertedScan { layout, index, query, searches: None });
-    }
+    // After an error, a pending search may name a freed bitmap at the same address. It is the last only while `bitmap` is empty.
+    let has_branches = !pg_sys::tbm_is_empty(bitmap);
+    let can_extend = |last_scan: &InvertedScan| {
+        has_branches && (last_scan.bitmap, last_scan.index) == (bitmap, index) && last_scan.query.can_add_alternative()
+    };
+    add_search_branch(bitmap, can_extend, |last_scan| {
+        let query = match last_scan {
+            None => Query::new(index, tokens, arguments),
+            Some(last_scan) => {
+                let mut query = Rc::into_inner(last_scan.query).expect("a pending search has not started");
+                query.add_alternative(index, tokens, arguments);
+                query
+            }
+        };
+        if query.needs_table_scan() {
+            SlotScan::for_table(table.as_ptr(), std::ptr::null(), false).into()
+        } else {
+            InvertedScan { layout: layout.clone(), index, bitmap, query: Rc::new(query), searches: None }.into()
+        }
+    });
     0
 }
 
