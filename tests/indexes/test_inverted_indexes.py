@@ -252,3 +252,54 @@ def test_dump_restores_and_verifies(shared_cluster: Cluster, connection: Connect
     )
     shared_cluster.tier(evict=True)
     assert "is consistent" in shared_cluster.run_command("verify")
+
+
+def test_intarray_searches_at_current_and_past_positions(shared_cluster: Cluster) -> None:
+    conditions = [f"{operator} '{{{elements}}}'" for operator in ("@>", "<@", "&&", "=") for elements in ("", "1,3,3")]
+    conditions += [f"@@ '{search}'" for search in ("1&3", "!1", "!1&3", "(1|2)&!(3|4)", "1&2|3&4|5&6|0&!7&!8&!9")]
+    queries = [f"SELECT id FROM sets WHERE members {condition}" for condition in conditions]
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            """CREATE EXTENSION intarray; SET enable_seqscan = off;
+            CREATE TABLE sets (id int PRIMARY KEY, members int[]);
+            CREATE INDEX ON sets USING gin (members gin__int_ops);
+            INSERT INTO sets SELECT n, (ARRAY[n % 2, n % 7, n % 7])[:n % 5] FROM generate_series(1, 1000) n"""
+        )
+        past_outcomes, lsn = [run_statement(oracle.heap, query) for query in queries], shared_cluster.get_current_lsn()
+        oracle.check_statements(
+            "UPDATE sets SET members = members + 3 - 1 WHERE id % 3 = 0; DELETE FROM sets WHERE id % 11 = 0", *queries
+        )
+        oracle.stored.execute(f"SET waterline.read_lsn = {lsn}".encode())
+        assert [run_statement(oracle.stored, query) for query in queries] == past_outcomes
+
+
+@pytest.mark.parametrize(
+    ("search", "old_words", "new_words"), [("a & !b", "a b", "a"), ("a:A", "a:1", "a:1A"), ("b:*", "a", "bb")]
+)
+def test_serializable_detects_update_into_result(
+    shared_cluster: Cluster, search: str, old_words: str, new_words: str
+) -> None:
+    with open_sessions(shared_cluster, 0, 1) as sessions:
+        sessions[0].run_checked(f"""CREATE TABLE claims (id int PRIMARY KEY, words tsvector);
+            CREATE INDEX ON claims USING gin (words);
+            INSERT INTO claims VALUES (0, '{old_words}'), (1, '{old_words}')""")
+        for session in sessions:
+            session.run_checked("BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL enable_seqscan = off")
+            assert session.run(f"SELECT FROM claims WHERE words @@ '{search}'") == "SELECT 0"
+        for number, session in enumerate(sessions):
+            session.run_checked(f"UPDATE claims SET words = '{new_words}' WHERE id = {number}")
+        assert {session.run("COMMIT") for session in sessions} == {"COMMIT", "40001"}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=psycopg.errors.InvalidTextRepresentation,
+    reason="other: A search of a partial GIN index that requires no token also computes the indexed expression for "
+    "rows outside the predicate, and fails if the expression does.",
+)
+def test_search_without_tokens_skips_rows_outside_predicate(connection: Connection) -> None:
+    with connection.transaction():
+        connection.execute("""CREATE TABLE messages (body text); INSERT INTO messages VALUES ('{}'), ('plain text');
+            CREATE FUNCTION is_json(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 IS JSON; END';
+            CREATE INDEX ON messages USING gin ((body::jsonb)) WHERE is_json(body); SET LOCAL enable_seqscan = off""")
+        assert connection.execute("SELECT FROM messages WHERE is_json(body) AND body::jsonb @> '{}'").rowcount == 1
