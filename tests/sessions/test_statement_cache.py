@@ -156,8 +156,13 @@ def test_values_do_not_change_the_meaning(pair: ServerPair, begin: str) -> None:
             pair.run_queries(begin and "COMMIT")
 
 
-def test_deep_expression_does_not_exhaust_the_stack(pair: ServerPair) -> None:
-    pair.cache_template("SELECT {}" + " + id" * 1000 + " FROM items WHERE id = 1", [1])
+def test_deep_expression_keeps_its_first_reply(pair: ServerPair) -> None:
+    """Does not compare with stock PostgreSQL, because the supported depth depends on the build."""
+    sql = "SELECT 1" + " + id" * 1000 + " FROM items WHERE id = 1"
+    extended_batch = build_parse("", sql) + build_execution([]) + build_message(b"S")
+    batch = build_query(sql) if pair.protocol == "simple" else extended_batch
+    replies = [pair.client.exchange_messages(batch) for _ in range(WARMUP_COUNT)]
+    assert replies == replies[:1] * WARMUP_COUNT
 
 
 def test_random_tokens_are_read_as_by_postgres(pair: ServerPair) -> None:
