@@ -33,13 +33,38 @@ The first guess was the storage thread's system call for each reply. "Wake an ev
 
 ## The design
 
-The bold row was set by a script, which also moved `pgbench`. **The product's version has not been timed on an idle machine.** It differs in what a shared machine needs:
+The bold row was set by a script, which also moved `pgbench`. The product's version differs in what a shared machine needs:
 
 - Nodes claim cores by the names of abstract sockets, so two nodes or clusters never choose the same one, and a crash releases it.
 - A thread has a core only while it is busy. It leaves if it waits there behind another program, or if it uses under 40% of it while the other cores are full.
 - At least half of the cores stay with the backends.
 
 **Cost.** A busy process reads its threads' times five times a second. Work that needs more than half of the cores for backends can lose the idle part of the claimed ones.
+
+## The product's version on an idle machine
+
+1515b78f, three runs by the [method of the headline figures](../../docs/reference/performance.md#method), closed loop, in thousands a second.
+
+| Form and clients | Binding on | Off | p99 ms, on | Off |
+|---|---|---|---|---|
+| Function, 128 | 39.0, 39.7, 36.4 | 38.2, 38.3, 39.1 | 5.5, 5.5, 6.2 | 5.7, 5.6, 5.5 |
+| Function, 512 | 65.7, 70.0, 59.3 | 69.1, 70.7, 71.2 | 16, 15, 17 | 14, 14, 14 |
+| Interactive, 128 | 12.9, 17.4, 15.2 | 16.8, 18.1, 18.4 | 21, 15, 21 | 13, 11, 11 |
+| Interactive, 512 | 18.5, 29.1, 22.9 | 22.5, 25.3, 24.9 | 72, 50, 65 | 41, 36, 36 |
+| The same, two minutes later, after the reads by key | 29.3, 29.0, 29.4 | Not run | 47, 46, 48 | |
+| Then with `enable_detached_blocks` off | 19.2, 19.3, 17.1 | Not run | 79, 74, 80 | |
+
+Binding had the lower rate in 9 of 12 pairs, and the longer p99 in every interactive pair, so the script's gain was not reproduced. The comparison is imperfect: the cluster
+without binding always ran second, had less load before its interactive runs, and had no open-loop runs. Only bound runs reached 29,000. Detached blocks by themselves gain 1.5 times.
+
+The rates at a p99 of 20 ms did not rise. cd63ffc had reached 41.8, 44.7 and 42.5 in the function form and 11.5, 12.6 and 12.8 in the interactive form, on another machine
+where the peer's function form was also a fifth faster. Over the peer, that was 2.0 and 0.8, and it is now 2.0 and 0.65. These open-loop runs missed the limit, and the cause was not traced:
+
+| Rate (p99 ms) | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Function | 56.1 (198), 46.3 (22) | 59.5 (66) | 50.4 (53), 41.4 (25) |
+| Interactive | 15.8 (69), 13.2 (45) | 24.9 (98), 20.5 (42), 15.9 (21) | 19.7 (110), 16.1 (54), 12.5 (21) |
+| Unprepared | 21.0 (86), 17.4 (90), 13.6 (23) | 23.1 (132), 18.9 (94), 14.9 (51) | 21.6 (256), 18.2 (114), 14.2 (25) |
 
 ## What remains
 
