@@ -54,7 +54,7 @@ The bold row was set by a script, which also moved `pgbench`. The product's vers
 | The same, two minutes later, after the reads by key | 29.3, 29.0, 29.4 | Not run | 47, 46, 48 | |
 | Then with `enable_detached_blocks` off | 19.2, 19.3, 17.1 | Not run | 79, 74, 80 | |
 
-Binding had the lower rate in 9 of 12 pairs, and the longer p99 in every interactive pair, so the script's gain was not reproduced. The comparison is imperfect: the cluster
+Binding had the lower rate in 9 of 12 pairs, and the longer p99 in every interactive pair, so it is now off by default. The comparison is imperfect: the cluster
 without binding always ran second, had less load before its interactive runs, and had no open-loop runs. Only bound runs reached 29,000. Detached blocks by themselves gain 1.5 times.
 
 The rates at a p99 of 20 ms did not rise. cd63ffc had reached 41.8, 44.7 and 42.5 in the function form and 11.5, 12.6 and 12.8 in the interactive form, on another machine

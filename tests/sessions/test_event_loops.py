@@ -15,7 +15,9 @@ SAMPLE_SECONDS = 2
 
 @pytest.fixture(scope="module")
 def shared_cluster(start_shared_cluster) -> Cluster:
-    return start_shared_cluster({"settings.gateway_threads": LOOP_COUNT}, computes=1)
+    return start_shared_cluster(
+        {"settings.gateway_threads": LOOP_COUNT, "settings.enable_core_binding": True}, computes=1
+    )
 
 
 def list_threads(cluster: Cluster, name: str) -> list[Path]:
