@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 use waterline_protocol::config::split_address;
@@ -24,6 +24,17 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct PsqlClient<'a> {
     pub config: &'a ClusterConfig,
     pub node: &'a NodeConfig,
+}
+
+async fn write_unnamed_file(content: &[u8]) -> Result<std::fs::File> {
+    let write_file = async {
+        let mut file = tokio::fs::File::from_std(tempfile::tempfile()?);
+        file.write_all(content).await?;
+        file.flush().await?;
+        file.rewind().await?;
+        anyhow::Ok(file.into_std().await)
+    };
+    write_file.await.with_context(|| format!("cannot write {} bytes to a file in TMPDIR", content.len()))
 }
 
 impl PsqlClient<'_> {
@@ -89,12 +100,9 @@ impl PsqlClient<'_> {
             std::fs::write(path, crate::trusted_certificates::read_trusted_certificates(&tls.ca_certificate)?)?;
             psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", path);
         }
-        psql.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = psql.spawn().context("cannot run psql")?;
-        let mut stdin = child.stdin.take().expect("standard input is a pipe");
-        // A write fails only if psql has exited, and then its own error has the cause.
-        let (_, output) = tokio::join!(async move { stdin.write_all(input).await }, child.wait_with_output());
-        let output = output.context("cannot read the output of psql")?;
+        // psql outlives a killed parent. It would take the end of a pipe for the end of a COPY, and commit a part of `input`.
+        let stdin = if input.is_empty() { Stdio::null() } else { write_unnamed_file(input).await?.into() };
+        let output = psql.stdin(stdin).output().await.context("cannot run psql")?;
         let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         let error = stderr.lines().next().unwrap_or_default();
         match stderr.strip_prefix("ERROR:  ") {
