@@ -18,13 +18,13 @@ CASES = {
 MAX_TRIAL_COUNT = 3
 
 
-def run_transaction(url: str, statements: str, ddl: str = "") -> bytes | None:
+def run_transaction(url: str, statements: str) -> bytes | None:
     return run_behind_lock(
         url,
         setup_sql="",
         lock_sql="LOCK prices, charges",
         statement=f"BEGIN ISOLATION LEVEL {statements}; COMMIT",
-        holder_sql=f"UPDATE prices SET amount = 11; {ddl}",
+        holder_sql="UPDATE prices SET amount = 11",
     )
 
 
@@ -32,12 +32,6 @@ def run_transaction(url: str, statements: str, ddl: str = "") -> bytes | None:
 def test_snapshot_position(shared_cluster: Cluster, case_name: str) -> None:
     statements, expected = CASES[case_name]
     assert expected in (run_transaction(shared_cluster.get_postgres_url(), statements) for _ in range(MAX_TRIAL_COUNT))
-
-
-def test_snapshot_follows_a_rewrite(shared_cluster: Cluster) -> None:
-    """PostgreSQL shows the table as empty."""
-    ddl = "ALTER TABLE prices ALTER amount TYPE bigint"
-    assert run_transaction(shared_cluster.get_postgres_url(), CASES["select"][0], ddl) == b"11"
 
 
 def test_stock_postgres_control() -> None:

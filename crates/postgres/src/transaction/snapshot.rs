@@ -91,6 +91,7 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
 }));
 
 pub fn end_transaction() {
+    local_snapshots::prepare_next_transaction();
     let mut positions = POSITIONS.borrow_mut();
     positions.transaction_lsn = None;
     positions.leased_history_lsn = None;
@@ -205,17 +206,14 @@ unsafe fn get_transaction_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
     }
     end_speculation();
     let active_snapshot = if pg_sys::ActiveSnapshotSet() { pg_sys::GetActiveSnapshot() } else { snapshot };
-    let current_lsn = local_snapshots::align_snapshots(&[pg_sys::GetTransactionSnapshot(), active_snapshot, snapshot]);
-    // Parsing or planning may have waited for a table lock. The plan fits that position unless DDL has followed it.
-    let wait_position = epochs::find_position(epochs::get_epoch(pg_sys::GetTransactionSnapshot()));
-    let schema_lsn = progress::get_visible_schema_lsn().max(ddl::get_schema_lsn());
-    match wait_position.filter(|position| (schema_lsn..current_lsn).contains(&position.lsn)) {
-        Some(position) => {
-            import_position(position.lsn);
-            position.lsn
-        }
-        None => set_transaction_lsn(current_lsn),
-    }
+    let snapshots = [pg_sys::GetTransactionSnapshot(), active_snapshot, snapshot];
+    // Parsing or the validation of a cached plan may have waited for a table lock.
+    let Some(wait_position) = epochs::find_position(epochs::get_epoch(snapshots[0])) else {
+        return set_transaction_lsn(local_snapshots::align_snapshots(&snapshots).lsn);
+    };
+    local_snapshots::align_snapshots_with_wait(&snapshots, wait_position.lsn);
+    import_position(wait_position.lsn);
+    wait_position.lsn
 }
 
 /// Makes the transaction read at the position of another one's exported snapshot.
@@ -315,7 +313,7 @@ pub unsafe fn align_statement_snapshot(snapshot: pg_sys::Snapshot) {
         && !has_position(snapshot)
     {
         end_speculation();
-        use_position(epoch, local_snapshots::align_snapshots(&[snapshot]));
+        use_position(epoch, local_snapshots::align_snapshots(&[snapshot]).lsn);
     }
 }
 

@@ -11,8 +11,8 @@ use pgrx::{pg_guard, pg_sys};
 use crate::pg::error::encode_sqlstate;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
-use crate::transaction::catalog::freshness;
 use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::{freshness, local_snapshots};
 
 /// The node had its lease when the message arrived. Always false in a dedicated backend, which reads its socket itself.
 static HAD_LEASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
@@ -33,6 +33,7 @@ pub unsafe fn install_hooks() {
 #[inline]
 pub unsafe fn wait_for_catalog_lease() {
     HAD_LEASE.set(freshness::wait_for_lease());
+    local_snapshots::begin_message();
 }
 
 /// Returns whether a message has arrived that `wait_for_catalog_lease` has not covered.

@@ -3,6 +3,9 @@
 //! Queries read the catalog tables with PostgreSQL's own snapshot, which is taken before the position is requested. DDL that
 //! commits in between would show its rows without its catalog rows, so the local snapshot is taken again. Likewise the
 //! first plan of a transaction with one snapshot must have the partitions of its position.
+//!
+//! **Invariant.** A local snapshot sees exactly the history entries at or below its position. `align_snapshots` enforces
+//! this for a current position, and `align_snapshots_with_wait` for that of a lock wait.
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int};
@@ -17,10 +20,20 @@ use crate::pg::error::Report;
 use crate::pg::ffi::{call_guarded, iter_pointers};
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::shared::get_state;
-use crate::transaction::catalog::{find_cached_row, get_form};
+use crate::transaction::catalog::{find_cached_row, get_form, store};
 use crate::transaction::snapshot;
 
+const SCHEMA_CHANGE_MESSAGE: &str = "could not serialize access due to a concurrent schema change";
+
 static NEXT_PLANNER_HOOK: BackendLocal<Cell<pg_sys::planner_hook_type>> = BackendLocal::new(Cell::new(None));
+/// A lower bound of the history version that the transaction's first local snapshot sees.
+static FIRST_SNAPSHOT_VERSION: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+
+/// A log position, and the number of history entries at or below it.
+pub struct AlignedPosition {
+    pub lsn: Lsn,
+    version: u64,
+}
 
 /// Must run after the extension's planner hook is installed.
 pub unsafe fn install_hooks() {
@@ -76,7 +89,7 @@ unsafe fn replace_portal_plan(portal: &mut pg_sys::PortalData, query: &mut pg_sy
         && portal.status == pg_sys::PortalStatus::PORTAL_DEFINED
         && !portal.prepStmtName.is_null();
     if !is_replaceable {
-        Report::new("40001", "could not serialize access due to a concurrent schema change").raise();
+        Report::new("40001", SCHEMA_CHANGE_MESSAGE).raise();
     }
     let source = (*pg_sys::FetchPreparedStatement(portal.prepStmtName, true)).plansource;
     let plan = pg_sys::GetCachedPlan(source, query.params, std::ptr::null_mut(), query.queryEnv);
@@ -87,7 +100,7 @@ unsafe fn replace_portal_plan(portal: &mut pg_sys::PortalData, query: &mut pg_sy
 
 /// Returns a current position, and makes `snapshots` see exactly the history entries at or below it. They must not have
 /// been used for a scan.
-pub unsafe fn align_snapshots(snapshots: &[pg_sys::Snapshot]) -> Lsn {
+pub unsafe fn align_snapshots(snapshots: &[pg_sys::Snapshot]) -> AlignedPosition {
     let state = get_state();
     loop {
         // The local commit of an entry ends the reuse of positions, so `lsn` covers this version.
@@ -98,10 +111,39 @@ pub unsafe fn align_snapshots(snapshots: &[pg_sys::Snapshot]) -> Lsn {
         if committing_version <= version {
             let copies = snapshots.iter().filter(|&&snapshot| (*snapshot).copied);
             copies.for_each(|&snapshot| copy_visibility(&*latest, snapshot));
-            return lsn;
+            return AlignedPosition { lsn, version };
         }
         progress::wait_for_version(committing_version);
         snapshot::discard_position();
+    }
+}
+
+/// Must run before each client message.
+#[inline]
+pub unsafe fn begin_message() {
+    if !pg_sys::FirstSnapshotSet {
+        prepare_next_transaction();
+    }
+}
+
+#[inline]
+pub fn prepare_next_transaction() {
+    FIRST_SNAPSHOT_VERSION.set(get_state().get_visible_version());
+}
+
+/// Makes the copies of the transaction's snapshot see exactly the history entries at or below `wait_lsn`, the position of
+/// a lock wait that followed it. Raises 40001 if neither that snapshot nor the latest one does.
+#[cold]
+pub unsafe fn align_snapshots_with_wait(snapshots: &[pg_sys::Snapshot], wait_lsn: Lsn) {
+    // The node may not have applied the changes at or below `wait_lsn` yet.
+    snapshot::fetch_newest_lsn();
+    let first_version = FIRST_SNAPSHOT_VERSION.get();
+    if get_state().get_visible_version() == first_version {
+        return;
+    }
+    let wait_version = store::run_separately(|storage| store::read_head(storage, wait_lsn)).version;
+    if wait_version != first_version && wait_version != align_snapshots(snapshots).version {
+        Report::new("40001", SCHEMA_CHANGE_MESSAGE).raise();
     }
 }
 

@@ -44,10 +44,6 @@ pub unsafe fn mark_visible_after_commit() {
     }
 }
 
-pub fn get_visible_schema_lsn() -> Lsn {
-    Lsn(get_state().visible_schema_lsn.load(Ordering::Acquire))
-}
-
 /// Waits until the local catalog includes every change at or below `schema_lsn`.
 #[inline]
 pub unsafe fn wait_for_schema(schema_lsn: Lsn) {
