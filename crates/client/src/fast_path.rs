@@ -14,6 +14,7 @@ pub(crate) enum FastPath {
     CachedReadCommit,
     ColumnScan,
     DeferredChecks,
+    EarlyPosition,
     HandOverCommit,
     IncrementCommit,
     Intent,
@@ -37,6 +38,7 @@ const LABELS: &[&str] = &[
     "cached_read_commit",
     "column_scan",
     "deferred_checks",
+    "early_position",
     "hand_over_commit",
     "increment_commit",
     "intent",
@@ -62,7 +64,6 @@ impl FastPath {
             Request::Lock(request) if request.targets.len() > 1 => Some(Self::LockBatch),
             Request::CreateSharedScan { .. } => Some(Self::ParallelScan),
             Request::OpenScans { specs, .. } if specs.len() > 1 => Some(Self::RangeBatch),
-            Request::Validate(..) => Some(Self::StatementValidation),
             _ => None,
         }
     }

@@ -19,6 +19,8 @@ const ERROR_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 pub(super) type Batch<Request, Reply> = Vec<(Request, oneshot::Sender<Result<Reply>>)>;
 
+pub(super) type ReplyReceiver<Reply> = oneshot::Receiver<Result<Reply>>;
+
 pub(super) struct Batcher<Request, Reply> {
     /// Names the reply in the error of a timeout.
     reply_name: &'static str,
@@ -35,9 +37,20 @@ impl<Request, Reply> Batcher<Request, Reply> {
     }
 
     pub async fn submit_request(&self, request: Request) -> Result<Reply> {
+        self.wait_for_reply(self.queue_request(request)).await
+    }
+
+    pub fn queue_request(&self, request: Request) -> ReplyReceiver<Reply> {
         let (sender, receiver) = oneshot::channel();
         self.next_batch.lock().push((request, sender));
         self.has_requests.notify_one();
+        receiver
+    }
+
+    pub async fn wait_for_reply(&self, mut receiver: ReplyReceiver<Reply>) -> Result<Reply> {
+        if let Ok(reply) = receiver.try_recv() {
+            return reply;
+        }
         timeout(self.wait_timeout, receiver)
             .await
             .map_err(|_| error!(Unavailable, "the log gave no {} within {:.1?}", self.reply_name, self.wait_timeout))?

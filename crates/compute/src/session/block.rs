@@ -7,8 +7,8 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use metrics::Counter;
-use waterline_client::request::{CommitRequest, Reply, Request, expect_reply};
-use waterline_client::{Storage, Transaction};
+use waterline_client::request::{CommitRequest, Request};
+use waterline_client::{EarlyPosition, Storage, Transaction};
 use waterline_ipc::dispatch::{Completion, DetachedBlock};
 use waterline_ipc::sessions::SessionCounter;
 use waterline_types::Result;
@@ -18,6 +18,9 @@ use super::batch::Batch;
 use super::control::Command;
 use super::{End, PooledSession};
 use crate::frontend::wire::iter_messages;
+
+/// The body of an Execute message for the unnamed portal, without a row limit.
+const EXECUTE_ALL_ROWS: &[u8] = &[0; 5];
 
 static DETACHED_BATCHES: LazyLock<Counter> =
     LazyLock::new(|| metrics::counter!("waterline_compute_detached_batches_total"));
@@ -50,17 +53,29 @@ impl PooledSession {
             && self.scheduler.blocked_backends.is_half_of_budget_used()
     }
 
+    /// Returns whether `batch` continues a detached block outside savepoints, and runs each of its portals to completion.
+    pub(super) fn can_speculate_in_block(&self, batch: &Batch) -> bool {
+        let mut has_open_portal = false;
+        self.state.deferred_begin.is_some()
+            && self.state.block.as_ref().is_none_or(|block| !block.has_savepoints)
+            && iter_messages(&batch.input).all(|message| match message.tag {
+                b'B' => !std::mem::replace(&mut has_open_portal, true) && message.body.starts_with(b"\0"),
+                b'E' => std::mem::take(&mut has_open_portal) && message.body == EXECUTE_ALL_ROWS,
+                _ => true,
+            })
+            && !has_open_portal
+    }
+
     /// Executes the `request` of `Outcome::Unvalidated`. After a failure the block is as it was before the batch.
     pub(super) async fn validate_statements(
         &mut self,
-        request: Request,
+        request: Box<Request>,
+        early_position: Option<EarlyPosition>,
         completion: &mut Completion,
     ) -> Result<(), CommitFailure> {
-        let validation =
-            async { expect_reply!(self.channel.execute(request).await?, Reply::Validated(lsn) => Ok(lsn)) };
         let result = tokio::select! {
             biased;
-            result = validation => result.map_err(CommitFailure::Storage),
+            result = self.channel.validate_statements(*request, early_position) => result.map_err(CommitFailure::Storage),
             cause = self.signals.wait_for_interruption(self.statement_deadline) => Err(CommitFailure::Interrupted(cause)),
         };
         self.channel.end_reads();

@@ -80,6 +80,8 @@ struct Positions {
     /// With the time at which its batch began.
     prefetched: Option<(PrefetchedPosition, u64)>,
     is_reuse_disabled: bool,
+    /// The time of the last `discard_position`, or 0.
+    discard_time_ns: u64,
 }
 
 static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::new(Positions {
@@ -88,6 +90,7 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
     last_request: None,
     prefetched: None,
     is_reuse_disabled: false,
+    discard_time_ns: 0,
 }));
 
 pub fn end_transaction() {
@@ -103,6 +106,13 @@ pub fn end_transaction() {
 /// Makes the next snapshot ask the log for its position, as is needed after waiting for a table or advisory lock.
 pub fn discard_position() {
     set_prefetched_position(None);
+    POSITIONS.borrow_mut().discard_time_ns = get_monotonic_ns();
+}
+
+/// Returns the time after which a position must have been requested to serve a snapshot that is taken now.
+pub fn get_min_request_time_ns() -> u64 {
+    let last_wait_ns = POSITIONS.borrow().discard_time_ns.max(lock_releases::get_last_release_ns());
+    last_wait_ns.max(get_monotonic_ns().saturating_sub(POSITION_REUSE_NS))
 }
 
 /// Makes each further snapshot of the transaction ask the log. A function such as `dblink_exec` can learn of a commit

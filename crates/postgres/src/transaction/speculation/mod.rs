@@ -29,7 +29,7 @@ use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::session::pool::{self, output};
-use crate::transaction::catalog::progress;
+use crate::transaction::catalog::{FIRST_USER_OID, progress};
 use crate::transaction::waits::queue_waits;
 use crate::transaction::{self, snapshot};
 
@@ -56,6 +56,8 @@ enum Mode {
 
 static MODE: BackendLocal<Cell<Mode>> = BackendLocal::new(Cell::new(Mode::Direct));
 static IS_IN_BLOCK: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// See `Dispatch::has_early_position`.
+static HAS_EARLY_POSITION: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// Of a block that has detached during its speculation.
 static VALIDATION_REQUEST: BackendLocal<RefCell<Option<Box<Request>>>> = BackendLocal::new(RefCell::new(None));
 static HAS_SPECULATED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
@@ -101,7 +103,8 @@ pub fn is_discarded_in_block() -> bool {
 }
 
 /// Must run before each batch.
-pub fn set_in_block(is_in_block: bool) {
+pub fn set_in_block(is_in_block: bool, has_early_position: bool) {
+    HAS_EARLY_POSITION.set(is_in_block && has_early_position);
     IS_IN_BLOCK.set(is_in_block);
 }
 
@@ -123,9 +126,13 @@ pub fn begin_batch(attempt: Attempt, unused_sequence_values: SequenceValueList) 
 
 pub fn end_batch() -> (Outcome, SequenceValueList) {
     let outcome = match get_mode() {
-        Mode::Direct | Mode::Repeatable(_) => VALIDATION_REQUEST.take().map_or(Outcome::Final, |request| {
-            Outcome::Unvalidated { request, valid_output_bytes: output::get_valid_byte_count() }
-        }),
+        Mode::Direct | Mode::Repeatable(_) => {
+            VALIDATION_REQUEST.take().map_or(Outcome::Final, |request| Outcome::Unvalidated {
+                request,
+                min_position_time_ns: snapshot::get_min_request_time_ns(),
+                valid_output_bytes: output::get_valid_byte_count(),
+            })
+        }
         Mode::Speculative => unreachable!("a speculation ends with its transaction or its batch, or before BEGIN"),
         Mode::Discarded { next_attempt } => Outcome::Discarded { next_attempt },
         Mode::Deferred { is_speculative } => Outcome::Deferred {
@@ -138,12 +145,30 @@ pub fn end_batch() -> (Outcome, SequenceValueList) {
     (outcome, sequences::take_values())
 }
 
-/// A query that only reads waits once anyway. What gains is a small change, or a call of a user's function.
+/// Returns whether `plan` only combines a few rows from index scans of users' tables.
+unsafe fn is_small_lookup(plan: *const pg_sys::Plan) -> bool {
+    let Some(node) = plan.as_ref() else { return true };
+    let is_allowed = match node.type_ {
+        NodeTag::T_IndexScan => (*plan.cast::<pg_sys::IndexScan>()).indexid.to_u32() >= FIRST_USER_OID,
+        NodeTag::T_Agg | NodeTag::T_Limit | NodeTag::T_NestLoop | NodeTag::T_Result | NodeTag::T_Sort => true,
+        tag => tag == NodeTag::T_ValuesScan,
+    };
+    is_allowed
+        && node.plan_rows <= MAX_CHANGED_ROWS
+        && is_small_lookup(node.lefttree)
+        && is_small_lookup(node.righttree)
+}
+
+/// What gains is a small change, or a call of a user's function. A query that only reads waits once anyway, unless its
+/// position is on its way.
 unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
     match statement.commandType {
         CmdType::CMD_UTILITY => (*statement.utilityStmt).type_ == NodeTag::T_CallStmt,
         CmdType::CMD_SELECT if statement.hasModifyingCTE => (*statement.planTree).plan_rows <= MAX_CHANGED_ROWS,
-        CmdType::CMD_SELECT => statement.relationOids.is_null() && !statement.invalItems.is_null(),
+        CmdType::CMD_SELECT if statement.relationOids.is_null() => !statement.invalItems.is_null(),
+        CmdType::CMD_SELECT => {
+            HAS_EARLY_POSITION.get() && statement.subplans.is_null() && is_small_lookup(statement.planTree)
+        }
         _ => (*statement.planTree).lefttree.as_ref().is_some_and(|source| source.plan_rows <= MAX_CHANGED_ROWS),
     }
 }
@@ -170,7 +195,7 @@ unsafe fn begin_speculation(statement: &pg_sys::PlannedStmt, attempt: Attempt) {
         return;
     }
     output::begin_speculative_output();
-    snapshot::discard_position();
+    snapshot::set_prefetched_position(None);
     HAS_SPECULATED.set(true);
     let begin_reading_cache = |transaction: &mut transaction::StorageTransaction| {
         Ok(if IS_IN_BLOCK.get() { transaction.begin_statement_speculation() } else { transaction.begin_speculation() })
