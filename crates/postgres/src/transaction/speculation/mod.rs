@@ -167,7 +167,17 @@ unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
         CmdType::CMD_SELECT if statement.hasModifyingCTE => (*statement.planTree).plan_rows <= MAX_CHANGED_ROWS,
         CmdType::CMD_SELECT if statement.relationOids.is_null() => !statement.invalItems.is_null(),
         CmdType::CMD_SELECT => {
-            HAS_EARLY_POSITION.get() && statement.subplans.is_null() && is_small_lookup(statement.planTree)
+            let root = &*statement.planTree;
+            let is_waiting =
+                |mark: *mut pg_sys::PlanRowMark| (*mark).waitPolicy == pg_sys::LockWaitPolicy::LockWaitBlock;
+            HAS_EARLY_POSITION.get()
+                && statement.subplans.is_null()
+                && match root.type_ {
+                    NodeTag::T_LockRows => {
+                        ffi::iter_pointers(statement.rowMarks).all(is_waiting) && is_small_lookup(root.lefttree)
+                    }
+                    _ => is_small_lookup(root),
+                }
         }
         _ => (*statement.planTree).lefttree.as_ref().is_some_and(|source| source.plan_rows <= MAX_CHANGED_ROWS),
     }
