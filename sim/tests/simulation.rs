@@ -24,6 +24,7 @@ fn quick_seeds_keep_every_promise() {
         "commits after a cached read",
         "aborts after a hand-over",
         "validations before the commit",
+        "validations at an early position",
         "duplicate keys",
         "increments",
         "confirmed provisional locks",

@@ -8,6 +8,7 @@ use waterline_client::request::FirstRead;
 use waterline_client::{Channel, Client, LockMode, Origin, Row, Snapshot, Transaction, WaitPolicy};
 use waterline_types::{ColumnMask, ErrorKind, Lsn, Result, error};
 
+use super::block::BlockStatement;
 use super::gateway::SimulatedGateway;
 use super::sales::{FreeIds, run_sale};
 use crate::model::{Attempt, Read, ReadKind, TABLE, encode_key, encode_row};
@@ -21,6 +22,7 @@ const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(600);
 
 pub struct Backend<'a> {
     world: &'a World,
+    client: &'a Client,
     transaction: Transaction<SimulatedGateway>,
     free_ids: &'a FreeIds,
     attempt: Attempt,
@@ -28,7 +30,7 @@ pub struct Backend<'a> {
 }
 
 impl<'a> Backend<'a> {
-    pub fn new(world: &'a World, client: &Client, free_ids: &'a FreeIds) -> Self {
+    pub fn new(world: &'a World, client: &'a Client, free_ids: &'a FreeIds) -> Self {
         let gateway = SimulatedGateway {
             channel: Channel::new(client.clone(), tokio::runtime::Handle::current()),
             uses_intents: false,
@@ -36,6 +38,7 @@ impl<'a> Backend<'a> {
         };
         Self {
             world,
+            client,
             transaction: Transaction::new(gateway),
             free_ids,
             attempt: Attempt::default(),
@@ -91,7 +94,10 @@ impl<'a> Backend<'a> {
             world.model.borrow_mut().register_commit(&self.attempt);
             return self.transaction.commit(Lsn::MAX).await;
         }
-        if world.draw_chance(0.5) {
+        let is_block = !is_hot_row && world.draw_chance(0.25);
+        if is_block {
+            world.model.borrow_mut().count_event("transaction blocks");
+        } else if world.draw_chance(0.5) {
             self.has_position = self.transaction.begin_speculation().is_some();
         } else if is_hot_row || world.draw_chance(0.3) {
             self.transaction.speculate_without_cache().await?;
@@ -99,14 +105,14 @@ impl<'a> Backend<'a> {
         if is_hot_row {
             self.change_account(&encode_key(HOT_ACCOUNT), false).await?;
         } else {
-            self.run_random_statements().await?;
+            self.run_random_statements(is_block).await?;
         }
         self.transaction.get_storage_mut().uses_intents = !is_hot_row && world.draw_chance(0.2);
         world.model.borrow_mut().register_commit(&self.attempt);
         self.transaction.commit(Lsn::MAX).await
     }
 
-    async fn run_random_statements(&mut self) -> Result<()> {
+    async fn run_random_statements(&mut self, is_block: bool) -> Result<()> {
         let world = self.world;
         let draw_key = || encode_key(world.draw_number(0..ACCOUNT_COUNT));
         let mut keys: BTreeSet<Bytes> = (0..world.draw_number(1..4)).map(|_| draw_key()).collect();
@@ -115,11 +121,18 @@ impl<'a> Backend<'a> {
             self.lock_ahead(&Vec::from_iter(keys.iter().cloned())).await?;
         }
         for key in &keys {
+            let statement = is_block.then(|| BlockStatement::begin(self.client, &mut self.transaction));
+            if is_block {
+                self.has_position = self.transaction.is_reading_cache();
+            }
             match world.draw_number(0..20) {
                 0..5 => self.read_account(key).await?,
                 5..8 => drop(self.lock_account(key, LockMode::Update).await?),
                 8 => self.insert_account(key).await?,
                 number => self.change_account(key, number == 9).await?,
+            }
+            if let Some(statement) = statement {
+                statement.end(world, &mut self.transaction).await?;
             }
             if self.transaction.is_speculating() && world.draw_chance(0.15) {
                 self.transaction.validate_speculation().await?;

@@ -1,6 +1,7 @@
 //! A compute node: the production [`Client`] with a row cache, and backends that run random transactions on it.
 
 mod backend;
+mod block;
 mod gateway;
 mod ordered_sequence;
 mod sales;
