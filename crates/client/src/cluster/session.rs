@@ -1,6 +1,6 @@
 //! The client's session in the log, and the slots that its transactions run in.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -40,6 +40,8 @@ struct SlotUser {
     pid: i32,
     has_submitted_commit: bool,
     are_waits_exposed: bool,
+    /// Counts the changes of `are_waits_exposed`.
+    exposure_number: u64,
     /// The transaction whose locks must last until this one is decided.
     required_holder: Option<TransactionId>,
 }
@@ -87,6 +89,7 @@ impl Session {
             pid,
             has_submitted_commit: false,
             are_waits_exposed: false,
+            exposure_number: 0,
             required_holder: None,
         });
         slot
@@ -114,7 +117,10 @@ impl Session {
 
     /// Sets whether `list_lock_waits` includes the waits of the open transaction `id`. At its start it does not.
     pub fn set_waits_exposed(&self, id: TransactionId, are_exposed: bool) {
-        self.slots.lock().users[id.slot as usize].iter_mut().for_each(|user| user.are_waits_exposed = are_exposed);
+        if let Some(user) = &mut self.slots.lock().users[id.slot as usize] {
+            user.exposure_number +=
+                u64::from(std::mem::replace(&mut user.are_waits_exposed, are_exposed) != are_exposed);
+        }
     }
 
     pub fn set_required_holder(&self, slot: &Slot, holder: TransactionId) {
@@ -150,8 +156,9 @@ impl Session {
         self.collect_transactions(|id, user| Some((id, user.pid)))
     }
 
-    pub fn list_exposed_transactions(&self) -> BTreeSet<TransactionId> {
-        self.collect_transactions(|id, user| user.are_waits_exposed.then_some(id))
+    /// Returns each with a number that stays the same for as long as its waits are exposed without a break.
+    pub fn list_exposed_transactions(&self) -> BTreeMap<TransactionId, u64> {
+        self.collect_transactions(|id, user| user.are_waits_exposed.then_some((id, user.exposure_number)))
     }
 
     fn collect_transactions<T, C: FromIterator<T>>(&self, select: impl Fn(TransactionId, &SlotUser) -> Option<T>) -> C {

@@ -75,9 +75,12 @@ impl Client {
 
     /// Omits the waits of speculations, and those that await their position.
     pub(crate) async fn list_lock_waits(&self) -> Result<LockWaits> {
-        let exposed_ids = self.0.session.list_exposed_transactions();
+        let earlier_ids = self.0.session.list_exposed_transactions();
         let mut edges = self.fetch_own_edges().await?;
-        edges.retain(|edge| !matches!(edge.waiter, Participant::Transaction(id) if !exposed_ids.contains(&id)));
+        // A transaction may have begun another wait meanwhile.
+        let mut exposed_ids = self.0.session.list_exposed_transactions();
+        exposed_ids.retain(|id, number| earlier_ids.get(id) == Some(number));
+        edges.retain(|edge| !matches!(edge.waiter, Participant::Transaction(id) if !exposed_ids.contains_key(&id)));
         Ok(LockWaits { edges, transactions: self.0.session.list_transactions() })
     }
 
