@@ -61,7 +61,6 @@ def test_dump_of_stock_postgres_control():
 
 @pytest.mark.parametrize("reader_index", [0, 1])
 def test_catalog_tables_and_rows_are_of_one_position(cluster, reader_index: int):
-    """Parse takes PostgreSQL's snapshot of the transaction, and the position is requested at the first execution."""
     cluster.query("CREATE TABLE imports (day int)")
     with cluster.connect_postgres(reader_index) as reader:
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")

@@ -111,6 +111,15 @@ def test_prepared_serializable_query_avoids_new_index(
     assert receive_outcome(waiter.pgconn) == b"10"
 
 
+def test_parse_takes_snapshot(waiter: psycopg.Connection, holder: psycopg.Connection) -> None:
+    for statement_name, expected in [(b"first", b"10"), (b"with_same_text", b"11")]:
+        waiter.execute(BEGIN_SQL)
+        waiter.pgconn.prepare(statement_name, b"SELECT amount FROM prices")
+        holder.execute("UPDATE prices SET amount = amount + 1")
+        assert waiter.pgconn.exec_prepared(statement_name, []).get_value(0, 0) == expected
+        waiter.execute("COMMIT")
+
+
 def test_dump_of_exported_snapshot(servers: Servers, waiter: psycopg.Connection, holder: psycopg.Connection) -> None:
     statement = f"{BEGIN_SQL}; SELECT pg_export_snapshot() FROM prices"
     identifier = run_behind_ddl(servers, waiter, holder, statement, "CREATE TABLE added AS SELECT 1")

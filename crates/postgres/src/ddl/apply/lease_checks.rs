@@ -93,6 +93,7 @@ unsafe extern "C-unwind" fn check_analyzed_query(
     jumble_state: *mut pg_sys::JumbleState,
 ) {
     check_lease((*query).utilityStmt);
+    local_snapshots::finish_analysis();
     if let Some(hook) = NEXT_ANALYSIS_HOOK.get() {
         call_guarded!(hook(state, query, jumble_state));
     }

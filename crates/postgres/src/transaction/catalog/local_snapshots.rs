@@ -52,6 +52,14 @@ unsafe fn try_fix_transaction_position() -> bool {
     is_due
 }
 
+/// Must run after parse analysis. A Parse message takes the snapshot of a block, and the client may execute it much later.
+#[inline]
+pub unsafe fn finish_analysis() {
+    if snapshot::uses_transaction_snapshot() && pg_sys::IsTransactionBlock() && pg_sys::IsTransactionState() {
+        try_fix_transaction_position();
+    }
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn plan_at_position(
     query: *mut pg_sys::Query,
