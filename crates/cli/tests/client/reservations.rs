@@ -37,10 +37,11 @@ async fn try_insert(client: &Client, id: i64, is_speculative: bool) -> bool {
 }
 
 /// A change of leader or lock owner may fail a speculation. If a failed attempt has committed, all later ones fail.
-async fn insert_speculatively(client: &Client, id: i64) {
-    for _ in 0..3 {
+/// Returns the number of failed attempts.
+async fn insert_speculatively(client: &Client, id: i64) -> usize {
+    for failure_count in 0..3 {
         if try_insert(client, id, true).await {
-            return;
+            return failure_count;
         }
         client.fetch_read_position().await.unwrap();
     }
@@ -107,12 +108,15 @@ async fn keys_that_exist_or_are_locked_are_not_inserted_again() {
 async fn lock_finds_a_key_as_soon_as_its_insert_is_acknowledged() {
     let cluster = Cluster::start().await;
     let [client, other_client] = connect_clients(&cluster, 0).await;
+    let mut failure_count = 0;
     for id in allocate_ids(&client).await {
-        insert_speculatively(&client, id).await;
+        failure_count += insert_speculatively(&client, id).await;
         let mut transaction = [&client, &other_client][id as usize % 2].open_transaction();
         let row = transaction.lock(TABLE, &encode_key(id), LockMode::Update, WaitPolicy::Block, false).await;
         assert!(row.unwrap().is_some(), "{id}");
     }
+    // A retry may take a lock instead of the reservation, and so would not test it.
+    assert!(failure_count <= 10, "{failure_count} attempts at 200 speculative inserts failed");
 }
 
 #[tokio::test(flavor = "multi_thread")]
