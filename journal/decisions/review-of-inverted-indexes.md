@@ -19,7 +19,7 @@ A hash index on 30,000 rows, a development build, one run each on a busy machine
 ## Open
 
 - A search that requires no token scans the table, and the recheck computes the indexed expression before the predicate. On a
-  partial index it can fail for a row outside the index. This has an `xfail` test.
+  partial index it can fail for a row outside the index. The planner hook now puts the predicate first, as an index clause without index conditions. The scan's filter may test it a second time.
 - One condition with many tokens costs tokens × candidates. `&&` took 0.37 s of CPU with 10,000 elements, and was cancelled after
   3.7 s with 100,000.
 - A hash index on a whole-row expression is not rebuilt by ADD COLUMN, since its own column is an `int4`. It misses the old rows

@@ -291,15 +291,12 @@ def test_serializable_detects_update_into_result(
         assert {session.run("COMMIT") for session in sessions} == {"COMMIT", "40001"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.InvalidTextRepresentation,
-    reason="other: A search of a partial GIN index that requires no token also computes the indexed expression for "
-    "rows outside the predicate, and fails if the expression does.",
-)
 def test_search_without_tokens_skips_rows_outside_predicate(connection: Connection) -> None:
     with connection.transaction():
         connection.execute("""CREATE TABLE messages (body text); INSERT INTO messages VALUES ('{}'), ('plain text');
             CREATE FUNCTION is_json(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 IS JSON; END';
             CREATE INDEX ON messages USING gin ((body::jsonb)) WHERE is_json(body); SET LOCAL enable_seqscan = off""")
         assert connection.execute("SELECT FROM messages WHERE is_json(body) AND body::jsonb @> '{}'").rowcount == 1
+        connection.execute("CREATE INDEX ON messages (body)")
+        union_sql = "SELECT FROM messages WHERE is_json(body) AND body::jsonb @> '{}' OR body = 'missing'"
+        assert connection.execute(union_sql).rowcount == 1

@@ -232,11 +232,34 @@ unsafe fn add_bitmap_paths(root: *mut PlannerInfo, info: *mut RelOptInfo) {
             pg_sys::cost_bitmap_tree_node(bitmap, &raw mut index_cost, &raw mut selectivity);
             let row_cost = pg_sys::cpu_tuple_cost + (*info).baserestrictcost.per_tuple;
             (*path).bitmapqual = bitmap;
+            prepend_predicates(root, bitmap);
             // Unlike a heap's, the scan returns its first rows before it has read the other branches.
             (*path).path.startup_cost = RANGE_START_COST.min(index_cost) + pg_sys::random_page_cost;
             (*path).path.total_cost = index_cost + pg_sys::random_page_cost + row_cost * selectivity * (*info).tuples;
             pg_sys::add_path(info, path.cast());
         }
+    }
+}
+
+/// Makes the recheck test each partial index's predicate before its conditions, which may fail for a row outside that index.
+/// A branch returns such rows if it scans the table, and so do the other branches.
+unsafe fn prepend_predicates(root: *mut PlannerInfo, path: *mut pg_sys::Path) {
+    if (*path).type_ == NodeTag::T_BitmapOrPath {
+        let branches = ffi::iter_pointers((*path.cast::<pg_sys::BitmapOrPath>()).bitmapquals);
+        return branches.for_each(|branch| prepend_predicates(root, branch));
+    }
+    let path = &mut *path.cast::<pg_sys::IndexPath>();
+    // Several bitmap paths can share `path`.
+    let first_clause = ffi::iter_pointers::<pg_sys::IndexClause>(path.indexclauses).next();
+    if first_clause.is_none_or(|clause| (*clause).indexquals.is_null()) {
+        return;
+    }
+    for (predicate, position) in ffi::iter_pointers::<pg_sys::Expr>((*path.indexinfo).indpred).zip(0..) {
+        let none = std::ptr::null_mut();
+        let clause = ffi::allocate_zeroed::<pg_sys::IndexClause>();
+        (*clause).type_ = NodeTag::T_IndexClause;
+        (*clause).rinfo = pg_sys::make_restrictinfo(root, predicate, true, false, false, false, 0, none, none, none);
+        path.indexclauses = pg_sys::list_insert_nth(pg_sys::list_copy(path.indexclauses), position, clause.cast());
     }
 }
 
