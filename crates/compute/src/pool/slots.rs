@@ -1,7 +1,7 @@
 //! Shares `max_backends` among the pools, in the order in which their sessions began to wait.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -14,10 +14,11 @@ pub struct BackendSlots {
     state: Mutex<State>,
     /// `State::requests` is not empty.
     has_requests: AtomicBool,
+    /// Changes only while `state` is locked.
+    free_count: AtomicUsize,
 }
 
 struct State {
-    free_count: usize,
     requests: Vec<Request>,
 }
 
@@ -34,13 +35,17 @@ pub struct Slot(Arc<BackendSlots>);
 
 impl BackendSlots {
     pub fn new(max_count: usize) -> Self {
-        Self { state: Mutex::new(State { free_count: max_count, requests: Vec::new() }), has_requests: false.into() }
+        Self {
+            state: Mutex::new(State { requests: Vec::new() }),
+            free_count: max_count.into(),
+            has_requests: false.into(),
+        }
     }
 
     pub fn acquire_slot(self: &Arc<Self>, requester: Requester) -> Result<Slot, oneshot::Receiver<Slot>> {
         let mut state = self.state.lock();
-        if state.free_count > 0 {
-            state.free_count -= 1;
+        if self.has_free_slot() {
+            self.free_count.fetch_sub(1, Ordering::Relaxed);
             return Ok(Slot(self.clone()));
         }
         let (sender, receiver) = oneshot::channel();
@@ -48,6 +53,10 @@ impl BackendSlots {
         state.requests.push(Request { requester, sender });
         self.has_requests.store(true, Ordering::Relaxed);
         Err(receiver)
+    }
+
+    pub fn has_free_slot(&self) -> bool {
+        self.free_count.load(Ordering::Relaxed) > 0
     }
 
     pub fn has_requests(&self) -> bool {
@@ -84,7 +93,10 @@ impl BackendSlots {
 impl Drop for Slot {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
-        let Some(sender) = self.0.take_request(&mut state, |_| true) else { return state.free_count += 1 };
+        let Some(sender) = self.0.take_request(&mut state, |_| true) else {
+            self.0.free_count.fetch_add(1, Ordering::Relaxed);
+            return;
+        };
         // If the request has just ended, the new slot is dropped in turn.
         drop(state);
         drop(sender.send(Self(self.0.clone())));

@@ -43,14 +43,23 @@ impl PooledSession {
         self.state.block = completion.block.take();
     }
 
-    /// Returns true for a detached block with row locks, while waiters of row locks exhaust `max_backends`. Each of its statements
-    /// would otherwise queue behind more of them, until those are evicted.
+    pub(super) fn holds_row_locks(&self) -> bool {
+        get_request_number(self.state.block.as_ref()) > 0
+    }
+
+    /// Returns true for a detached block while waiters of row locks exhaust `max_backends`. A backend that it gave up would go to
+    /// another waiter, until that one is evicted.
+    pub(super) fn may_block_keep_backend(&self) -> bool {
+        self.state.deferred_begin.is_some()
+            && self.pool.is_at_max_backends()
+            && self.scheduler.blocked_backends.is_half_of_budget_used()
+    }
+
     pub(super) fn should_block_keep_backend(&self) -> bool {
-        self.pool.is_at_max_backends()
-            && get_request_number(self.state.block.as_ref()) > 0
+        self.holds_row_locks()
             && !self.state.has_failed_block()
             && self.backend.as_ref().is_some_and(|own| !(own.is_reserve || own.was_signaled || own.queue.is_used()))
-            && self.scheduler.blocked_backends.is_half_of_budget_used()
+            && self.may_block_keep_backend()
     }
 
     /// Returns whether `batch` continues a detached block outside savepoints, and runs each of its portals to completion.

@@ -31,6 +31,7 @@ impl PooledSession {
             && self.pool.queue_depth > 0
             && batch.kind != BatchKind::Streamed
             && !(self.state.has_backend_transaction() || self.state.is_pinned || batch.needs_unnamed || keeps_unnamed)
+            && !self.may_block_keep_backend()
     }
 
     /// Gives the session the queue's backend, which is running its batch, unless the queue is closed before that.
