@@ -8,19 +8,15 @@ import pytest
 
 from harness import Cluster
 
-XFAIL_REASON = (
-    "other: A short session that logs in to the template during CREATE DATABASE, as `waterline verify` does, fails "
-    "the statement with 55006, or is itself terminated with `terminating connection due to administrator command`."
-)
-DURATION_SECONDS = 20
+DURATION_SECONDS = 10
 
 
-def create_databases_beside_logins(cluster: Cluster, login_database: str) -> None:
+def create_databases_beside_logins(cluster: Cluster, login_compute_index: int) -> None:
     stop_event = threading.Event()
 
     def run_sessions() -> None:
         while not stop_event.is_set():
-            assert cluster.run_psql("-c", "SELECT 1", database=login_database) == "1\n"
+            assert cluster.run_psql("-c", "SELECT 1", compute_index=login_compute_index, database="template1") == "1\n"
 
     with ThreadPoolExecutor(1) as executor:
         sessions = executor.submit(run_sessions)
@@ -34,10 +30,6 @@ def create_databases_beside_logins(cluster: Cluster, login_database: str) -> Non
         sessions.result()
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
-def test_logins_to_template(start_cluster) -> None:
-    create_databases_beside_logins(start_cluster(computes=1), "template1")
-
-
-def test_logins_to_other_database_control(start_cluster) -> None:
-    create_databases_beside_logins(start_cluster(computes=1), "postgres")
+@pytest.mark.parametrize("login_compute_index", [0, 1])
+def test_logins_to_template(shared_cluster: Cluster, login_compute_index: int) -> None:
+    create_databases_beside_logins(shared_cluster, login_compute_index)

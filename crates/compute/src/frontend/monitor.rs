@@ -32,9 +32,7 @@ async fn answer_request(registry: Arc<Registry>, mut socket: UnixStream) -> io::
     let get_hub = || *registry.notification_hub.get().expect("the hub exists before the first login");
     let sessions = match postcard::from_bytes(&input).map_err(io::Error::other)? {
         SessionRequest::ListAll => registry.list_sessions(),
-        SessionRequest::ListInDatabase(oid) => {
-            registry.list_sessions().into_iter().filter(|session| session.startup.database_oid == oid).collect()
-        }
+        SessionRequest::ListInDatabase(oid) => registry.list_sessions_for_ddl(oid),
         SessionRequest::Get(number) => Vec::from_iter(registry.get_session(number)),
         SessionRequest::Cancel(number) => Vec::from_iter(signal_session(number, Signal::Cancel)),
         SessionRequest::Terminate(number) => {

@@ -29,6 +29,8 @@ pub struct Registry {
 struct State {
     is_draining: bool,
     last_number: i32,
+    /// See `list_sessions_for_ddl`.
+    login_generation: u64,
     sessions: HashMap<i32, Arc<Session>>,
     /// These three leave out the sessions of other compute nodes.
     client_count: usize,
@@ -94,6 +96,20 @@ impl Registry {
 
     pub fn list_sessions(&self) -> Vec<Arc<Session>> {
         self.state.lock().sessions.values().cloned().collect()
+    }
+
+    /// Returns the sessions of a database that DDL has locked. If at most its own is left, that DDL may terminate the idle backends.
+    /// A new login generation then makes each later login start a backend, which waits for the lock.
+    pub(super) fn list_sessions_for_ddl(&self, database_oid: u32) -> Vec<Arc<Session>> {
+        let mut state = self.state.lock();
+        let sessions = state.sessions.values().filter(|session| session.startup.database_oid == database_oid);
+        let sessions: Vec<_> = sessions.cloned().collect();
+        state.login_generation += u64::from(sessions.len() <= 1);
+        sessions
+    }
+
+    pub fn get_login_generation(&self) -> u64 {
+        self.state.lock().login_generation
     }
 
     /// Replaces the session counters of `pg_stat_database`, which would count pooled backends.

@@ -105,10 +105,16 @@ pub unsafe fn is_template(database: Oid) -> bool {
     !tuple.is_null() && get_form::<FormData_pg_database>(tuple).datistemplate
 }
 
-/// The lock keeps backends from starting in the database.
+/// The lock keeps backends from starting in the database. It is released while sessions remain, since they may need one.
 unsafe fn lock_unused_database(database: Oid, lock_mode: u32, description: &str) {
-    pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, database, 0, lock_mode as pg_sys::LOCKMODE);
-    check_is_unused(database, description);
+    wait_for_session_exits(database, description, || {
+        pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, database, 0, lock_mode as pg_sys::LOCKMODE);
+        let session_count = list_other_sessions(database).len();
+        if session_count > 0 {
+            pg_sys::UnlockSharedObject(pg_sys::DatabaseRelationId, database, 0, lock_mode as pg_sys::LOCKMODE);
+        }
+        session_count
+    });
     terminate_idle_backends(database);
 }
 
@@ -120,9 +126,13 @@ fn list_other_sessions(database: Oid) -> Vec<SessionInfo> {
 
 /// Fails if other sessions remain in `database` after a grace period. The error calls it `description`.
 pub unsafe fn check_is_unused(database: Oid, description: &str) {
+    wait_for_session_exits(database, description, || list_other_sessions(database).len());
+}
+
+unsafe fn wait_for_session_exits(database: Oid, description: &str, count_sessions: impl Fn() -> usize) {
     let deadline = Instant::now() + SESSION_EXIT_TIMEOUT;
     loop {
-        let detail = match list_other_sessions(database).len() {
+        let detail = match count_sessions() {
             0 => return,
             1 => "There is 1 other session using the database.".to_owned(),
             count => format!("There are {count} other sessions using the database."),
@@ -133,7 +143,7 @@ pub unsafe fn check_is_unused(database: Oid, description: &str) {
                 .with_detail(detail)
                 .raise();
         }
-        wait_for_latch(5 * POLL_INTERVAL);
+        wait_for_latch(POLL_INTERVAL);
     }
 }
 
