@@ -43,6 +43,12 @@ fn list_tables(tables: &Tables, name: &str) -> Result<Vec<TableId>> {
 
 /// Deletions do not reach such an index, and nothing reads it. It stays in PostgreSQL's catalog, without storage.
 async fn drop_unmaintained_indexes(config: &ClusterConfig, control: &ControlState, tables: &[TableId]) -> Result<()> {
+    if let Some(id) = tables.iter().find(|&&id| control.bulk.find_index_job(id).is_some()) {
+        anyhow::bail!(
+            "the build of index {:?} is running or was interrupted; complete it or drop the index",
+            control.tables[id].name
+        );
+    }
     let indexes: Vec<_> = tables.iter().filter(|id| control.tables[id].is_unmaintained_index()).collect();
     if !indexes.is_empty() {
         let mut transaction = Client::connect(config, "purge", 0).await?.open_transaction();

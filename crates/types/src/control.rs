@@ -389,7 +389,7 @@ impl ControlState {
     /// passes it.
     pub fn get_min_leased_lsn(&self, now_unix_ms: u64) -> Lsn {
         let leases = self.leases.iter().filter(|(holder, lease)| {
-            !matches!(holder, LeaseHolder::Pin(_) | LeaseHolder::PinReader(..))
+            !matches!(holder, LeaseHolder::Pin(_) | LeaseHolder::PinReader(..) | LeaseHolder::Job(_))
                 && lease.expiry_unix_ms.is_none_or(|expiry| expiry > now_unix_ms)
         });
         leases.map(|(_, lease)| lease.lsn).min().unwrap_or(Lsn::MAX)

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::ValidationOutcome;
-use crate::record::CatalogChange;
+use crate::record::{CatalogChange, Lease, LeaseHolder};
 use crate::validation_set::REVOKED_RESERVATION_MESSAGE;
 use crate::{Commit, ControlState, JobId, Lsn, Result, TableId, TransactionId, error};
 
@@ -43,15 +43,18 @@ pub enum JobChange {
     /// Makes the files of `source` visible. They hold only inserts, and the transaction's locks must cover their keys.
     /// `tables` must include the table of each file, and be among those of the commit.
     Attach { source: FileSource, tables: Vec<TableId> },
-    /// Discards the job, if it is open.
+    /// Ends the job, if it is open, and discards the files that it has not attached.
     Abort(JobId),
+    /// The commit's writes bring the index of `job` from its source's rows at `from` to those at `to`. If the two are
+    /// equal, they fill the empty index.
+    AdvanceIndex { job: JobId, from: Lsn, to: Lsn },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileSource {
     /// The committing transaction, which has read the descriptors at `schema_lsn`.
     Transaction { schema_lsn: Lsn, block_count: u32 },
-    /// Exactly the tasks `0..task_count` must be finished. The commit ends the job.
+    /// Exactly the tasks `0..task_count` must be finished. The commit ends the job, unless it builds an index.
     Job { job: JobId, task_count: u32 },
 }
 
@@ -63,6 +66,20 @@ pub struct JobDefinition {
     pub schema_lsn: Lsn,
     /// Identifies the input and its division into tasks, for a client that resumes the job.
     pub input_digest: u128,
+    /// Set if the job builds the index that is its only table. Only the drop of that or of its source aborts it.
+    pub source: Option<IndexSource>,
+}
+
+/// The rows that an index is built from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexSource {
+    pub table: TableId,
+    /// The job has a lease on it.
+    pub lsn: Lsn,
+    /// The ascending start keys of the tasks. Their attachment clears it.
+    pub task_start_keys: Vec<Bytes>,
+    /// Whether the index has exactly the entries of the rows at `lsn`. Otherwise it is empty.
+    pub is_indexed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +156,16 @@ impl BulkState {
         }
     }
 
+    /// Returns the job that builds `index`.
+    pub fn find_index_job(&self, index: TableId) -> Option<(JobId, &IndexSource)> {
+        let (&id, job) = self.jobs.iter().find(|(_, job)| job.definition.tables.contains(&index))?;
+        Some((id, job.definition.source.as_ref()?))
+    }
+
+    fn get_source_mut(&mut self, job: JobId) -> Option<&mut IndexSource> {
+        self.jobs.get_mut(&job)?.definition.source.as_mut()
+    }
+
     pub fn require_job(&self, id: JobId) -> Result<&Job> {
         self.jobs.get(&id).ok_or_else(|| {
             error!(InvalidInput, "job {id} is not open: it has committed or was aborted, or its table was altered")
@@ -192,6 +219,7 @@ impl ControlState {
                 if self.bulk.jobs.len() >= MAX_JOB_COUNT {
                     return Err(error!(LimitExceeded, "at most {MAX_JOB_COUNT} jobs can be open"));
                 }
+                definition.source.iter().try_for_each(|source| self.check_retained(source.lsn))?;
                 self.is_definition_current(definition).then_some(0).ok_or_else(alteration)
             }
             JobChange::FinishTask { job, task, block_count } => {
@@ -214,10 +242,19 @@ impl ControlState {
                 is_complete.then_some(0).ok_or_else(mismatch)
             }
             JobChange::Abort(_) => Ok(0),
+            JobChange::AdvanceIndex { job, from, to } => match &self.bulk.require_job(job)?.definition.source {
+                Some(source) if source.lsn == from && source.is_indexed == (from != to) => {
+                    self.check_retained(to).map(|()| 0)
+                }
+                _ => Err(error!(SerializationFailure, "the index of job {job} is not at LSN {from}")),
+            },
         }
     }
 
-    fn is_definition_current(&self, JobDefinition { tables, schema_lsn, .. }: &JobDefinition) -> bool {
+    fn is_definition_current(&self, JobDefinition { tables, schema_lsn, source, .. }: &JobDefinition) -> bool {
+        if let Some(source) = source {
+            return tables.iter().chain([&source.table]).all(|id| self.tables.contains_key(id));
+        }
         let mut indexes =
             self.tables.values().filter(|each| each.index.is_some_and(|index| tables.contains(&index.table)));
         tables.iter().all(|id| self.tables.get(id).is_some_and(|table| table.version <= *schema_lsn))
@@ -240,10 +277,18 @@ impl ControlState {
             Some(JobChange::Attach { source, tables }) => {
                 bulk.attachments.extend(tables.iter().map(|&table| (table, lsn..Lsn::MAX)));
                 if let FileSource::Job { job, .. } = source {
-                    bulk.jobs.remove(job);
+                    match bulk.get_source_mut(*job) {
+                        Some(source) => (source.is_indexed, source.task_start_keys) = (true, Vec::new()),
+                        None => drop(bulk.jobs.remove(job)),
+                    }
                 }
             }
             Some(JobChange::Abort(job)) => drop(bulk.jobs.remove(job)),
+            Some(JobChange::AdvanceIndex { job, to, .. }) => {
+                if let Some(source) = bulk.get_source_mut(*job) {
+                    (source.is_indexed, source.lsn) = (true, *to);
+                }
+            }
         }
         if self.schema_lsn == lsn {
             let dropped_tables = bulk.attachments.iter_mut().filter(|(table, _)| !self.tables.contains_key(table));
@@ -251,6 +296,17 @@ impl ControlState {
             let mut jobs = std::mem::take(&mut bulk.jobs);
             jobs.retain(|_, job| self.is_definition_current(&job.definition));
             self.bulk.jobs = jobs;
+        }
+        if self.schema_lsn == lsn || commit.get_job_change().is_some() {
+            self.update_job_leases();
+        }
+    }
+
+    fn update_job_leases(&mut self) {
+        self.leases.retain(|holder, _| !matches!(holder, LeaseHolder::Job(_)));
+        for (&id, job) in &self.bulk.jobs {
+            let lease = job.definition.source.as_ref().map(|source| Lease { lsn: source.lsn, expiry_unix_ms: None });
+            self.leases.extend(lease.map(|lease| (LeaseHolder::Job(id), lease)));
         }
     }
 

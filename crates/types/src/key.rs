@@ -203,6 +203,11 @@ impl KeyRange {
         Self { start: end.slice(..key.len()), end }
     }
 
+    /// Returns the range from `start_keys[index]` to the next of those keys, or to the end of the key space.
+    pub fn from_start_keys(start_keys: &[Bytes], index: usize) -> Self {
+        Self { start: start_keys[index].clone(), end: start_keys.get(index + 1).cloned().unwrap_or(Self::ALL.end) }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.start >= self.end
     }

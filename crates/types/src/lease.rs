@@ -21,7 +21,7 @@ impl LeaseHolder {
     pub(crate) fn get_session(&self) -> Option<SessionId> {
         match self {
             Self::Session(session) | Self::PinReader(session, _) => Some(*session),
-            Self::Catalog(_) | Self::Pin(_) => None,
+            Self::Catalog(_) | Self::Pin(_) | Self::Job(_) => None,
         }
     }
 }

@@ -294,6 +294,8 @@ pub enum LeaseHolder {
     Pin(String),
     /// A position below the retention floor that a session reads. It outlasts the pin that made it readable.
     PinReader(SessionId, Lsn),
+    /// The position that an index build has reached. Like a pin, it keeps only its own.
+    Job(crate::JobId),
 }
 
 /// Keeps `lsn` readable.

@@ -71,7 +71,7 @@ impl<'a> LoadJob<'a> {
         let is_row_table = |id: &TableId| control.tables.get(id).is_some_and(|table| table.index.is_none());
         let row_tables: Vec<_> = tables.iter().copied().filter(is_row_table).collect();
         require_empty_tables(&mut client.open_transaction(), &row_tables).await?;
-        let definition = JobDefinition { tables, schema_lsn: destination.schema_lsn, input_digest };
+        let definition = JobDefinition { tables, schema_lsn: destination.schema_lsn, input_digest, source: None };
         let id = match control.bulk.jobs.iter().find(|(_, job)| !job.definition.tables.is_disjoint(&definition.tables))
         {
             None => JobId(commit_change(client.open_transaction(), JobChange::Begin(definition.clone())).await?.0),

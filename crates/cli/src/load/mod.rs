@@ -62,8 +62,8 @@ pub async fn load_files(arguments: LoadArguments) -> Result<()> {
     let stage_and_commit = async {
         let task_count = runner.run_unfinished_tasks(arguments.jobs.map_or(default_count, usize::from)).await?;
         let files = job.wait_for_staged_files().await?;
-        if let Some(tasks) = files.find_duplicate_key(job.id, &destination.unique_tables).await? {
-            return Err(runner.explain_duplicate(&tasks).await?.into());
+        if let Some(duplicate) = files.find_duplicate_key(job.id, &destination.unique_tables).await? {
+            return Err(runner.explain_duplicate(&duplicate.tasks).await?.into());
         }
         if input.compute_digest()? != job.definition.input_digest {
             return Err(InvalidInput("a file was modified during the load".to_owned()).into());

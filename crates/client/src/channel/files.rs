@@ -59,6 +59,7 @@ impl Channel {
         let (rows, is_last) = match request {
             FileRequest::ListEmptyTables(tables) => return self.list_empty_tables(tables).await.map(Reply::Tables),
             FileRequest::Begin(descriptors) => return self.begin_transfer(descriptors).await,
+            FileRequest::IndexBuild(request) => return self.execute_index_build_request(request).await,
             FileRequest::Append(rows) => (rows, false),
             FileRequest::Finish(rows) => (rows, true),
         };

@@ -58,7 +58,7 @@ impl Manifest {
                 JobChange::Attach { source: FileSource::Job { job, .. }, .. } => {
                     attached_files.extend(by_job.remove(job).into_iter().flatten().map(|(_, file)| file));
                 }
-                JobChange::Begin(_) | JobChange::Abort(_) => {}
+                JobChange::Begin(_) | JobChange::Abort(_) | JobChange::AdvanceIndex { .. } => {}
             }
         }
         let open = &self.control.bulk;

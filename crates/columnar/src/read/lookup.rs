@@ -203,7 +203,7 @@ impl View {
     async fn search_history(&self, table: TableId, key: &[u8], found: &mut Option<Match>) -> Result<()> {
         let files = self.iter_history_files(table).cloned().collect();
         let mut batches = self.merge_projected_files(files, KeyRange::for_key(key), Projection::All);
-        if let Some(row) = batches.try_next().await?.and_then(|mut rows| rows.pop()) {
+        if let Some(row) = batches.try_next().await?.and_then(|rows| rows.to_rows().pop()) {
             *found = Some(Match { lsn: row.lsn, location: row.location, row: row.row });
         }
         Ok(())

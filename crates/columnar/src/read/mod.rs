@@ -1,6 +1,7 @@
 //! Reads column files. Every byte is verified against a checksum before it is decoded.
 
 mod block;
+mod changed_keys;
 mod cursor;
 mod deletes;
 pub(crate) mod disk_cache;
@@ -8,6 +9,7 @@ mod file_reader;
 mod filter_probes;
 mod insert_checks;
 mod key_deletes;
+mod key_splits;
 mod lookup;
 mod ordered_scan;
 mod packed_rows;

@@ -104,7 +104,7 @@ impl View {
                 columns.filter(|(_, column)| !column.is_dropped).map(|(position, _)| position).collect(),
             )
         });
-        self.merge_projected_files(files, range, projection.unwrap_or_default())
+        self.merge_projected_files(files, range, projection.unwrap_or_default()).map_ok(|rows| rows.to_rows()).boxed()
     }
 
     pub(super) fn merge_projected_files(
@@ -112,14 +112,11 @@ impl View {
         mut files: Vec<Arc<DataFile>>,
         range: KeyRange,
         projection: Projection,
-    ) -> BoxStream<'static, Result<Vec<Row>>> {
+    ) -> BoxStream<'static, Result<SortedRows>> {
         files.retain(|file| range.overlaps_bounds(&file.min_key, &file.max_key));
         files.sort_by(|left, right| left.min_key.cmp(&right.min_key));
         let options = OrderedScanOptions::new(range, Direction::Forward, projection);
-        Merge::new(self, Box::new(files.into_iter()), options, false, true)
-            .into_stream()
-            .map_ok(|rows| rows.to_rows())
-            .boxed()
+        Merge::new(self, Box::new(files.into_iter()), options, false, true).into_stream()
     }
 }
 

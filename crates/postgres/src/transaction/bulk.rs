@@ -44,10 +44,15 @@ pub fn define_settings() {
     );
 }
 
+#[inline]
+pub fn get_threshold_bytes() -> Option<usize> {
+    usize::try_from(THRESHOLD_KIB.get()).ok().map(|size_kib| size_kib << 10)
+}
+
 /// Must precede the first use of `transaction`.
 #[inline]
 pub(super) fn configure_transaction(transaction: &mut StorageTransaction) -> Result<()> {
-    transaction.set_bulk_threshold(usize::try_from(THRESHOLD_KIB.get()).ok().map(|size_kib| size_kib << 10));
+    transaction.set_bulk_threshold(get_threshold_bytes());
     u32::try_from(LOAD_TASK.get()).map_or(Ok(()), |task| begin_task(transaction, task))
 }
 

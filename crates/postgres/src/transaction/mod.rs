@@ -5,7 +5,7 @@
 
 pub mod barrier;
 pub mod block_locks;
-mod bulk;
+pub mod bulk;
 pub mod catalog;
 pub mod gateway;
 pub mod handle;
@@ -141,11 +141,7 @@ impl Session {
         if !self.is_active {
             self.is_active = true;
             self.transaction.set_catalog_lsn(freshness::get_transaction_catalog_lsn());
-            self.transaction.configure_spilling(
-                spill::DIRECTORY.into(),
-                settings::get_transaction_memory_bytes(),
-                spill::reserve_disk_space,
-            );
+            spill::configure_spilling(&mut self.transaction);
             bulk::configure_transaction(&mut self.transaction)?;
         }
         if self.get_savepoint_level() < NESTING_LEVEL.get() {

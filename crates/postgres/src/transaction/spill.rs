@@ -84,3 +84,12 @@ pub fn release_disk_space() {
         get_node_usage().reserved_bytes.fetch_sub(byte_count, Ordering::Relaxed);
     }
 }
+
+#[inline]
+pub fn configure_spilling(transaction: &mut super::StorageTransaction) {
+    transaction.configure_spilling(
+        DIRECTORY.into(),
+        crate::pg::settings::get_transaction_memory_bytes(),
+        reserve_disk_space,
+    );
+}

@@ -82,7 +82,7 @@ impl History {
 
     /// Returns a job whose tasks are all finished. Attempts of the same task race, and records are resent.
     fn run_tasks(&mut self, random: &mut StdRng) -> JobId {
-        let definition = JobDefinition { tables: [TABLE].into(), schema_lsn: Lsn(1), input_digest: 0 };
+        let definition = JobDefinition { tables: [TABLE].into(), schema_lsn: Lsn(1), input_digest: 0, source: None };
         let transaction = self.begin_transaction();
         assert!(self.submit_record(Record::Commit(build_commit(transaction, JobChange::Begin(definition)))));
         let job = JobId(self.fixture.model.get_lsn().0);

@@ -30,7 +30,7 @@ pub unsafe extern "C-unwind" fn build_index(
     // A negative count leaves the statistics as they are.
     ((*result).heap_tuples, (*result).index_tuples) = (-1.0, -1.0);
     if (*info).ii_Concurrent {
-        super::backfill::exclude_writers(table);
+        super::online::build_concurrently(table, index);
         return result;
     }
     table::declare_new_storage(layout.id);

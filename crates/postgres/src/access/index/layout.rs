@@ -4,9 +4,10 @@ use bytes::Bytes;
 use pgrx::pg_sys::{self, Datum, Oid, Relation, TupleTableSlot};
 use smallvec::SmallVec;
 use waterline_types::key::{skip_components, split_first_component};
-use waterline_types::{KeyBuilder, RowReader, SortOrder, TableId, Value, error};
+use waterline_types::{KeyBuilder, Result, RowReader, SortOrder, TableId, Value, error};
 
 use super::inverted::TokenLayout;
+use super::reverse_entries::{build_reverse_key, build_reverse_row};
 use crate::access::relation;
 use crate::pg::codec::KeyCodec;
 use crate::pg::error::{raise_error, raise_unsupported};
@@ -195,6 +196,30 @@ impl IndexLayout {
             entry.key.extend_from_slice(row_key);
         }
         entry
+    }
+
+    /// Calls `visit` with the key and the row of each entry and reverse entry of a table row, and whether another table
+    /// row could have the same entry key.
+    #[inline]
+    pub unsafe fn visit_entries(
+        &self,
+        index: Relation,
+        row_key: &[u8],
+        values: Datums,
+        mut visit: impl FnMut(&[u8], &[u8], bool) -> Result<()>,
+    ) -> Result<()> {
+        let reverse_row = if let Some(token_layout) = &self.tokens {
+            let tokens = token_layout.extract_tokens(index, values);
+            tokens.iter().try_for_each(|(token, row)| visit(&token.build_entry_key(row_key), row, false))?;
+            let list = self.has_reverse_entries.then(|| TokenLayout::encode_token_list(&tokens));
+            list.flatten().map(|list| build_reverse_row(&list))
+        } else {
+            let key = self.encode_values(values);
+            let entry = self.build_entry(&key, row_key);
+            visit(&entry.key, &entry.row, self.kind == IndexKind::Unique && key.is_constrained)?;
+            self.has_reverse_entries.then(|| build_reverse_row(&entry.key))
+        };
+        reverse_row.map_or(Ok(()), |row| visit(&build_reverse_key(row_key), &row, false))
     }
 
     /// Is the inverse of `build_entry`.

@@ -4,12 +4,12 @@
 //! is stored, and otherwise PostgreSQL's. Binding overwrites the relation's private copy of the routine, so later calls
 //! cost nothing extra.
 
-mod backfill;
 mod bounds;
 mod build;
 mod conflicts;
 pub mod inverted;
 mod layout;
+mod online;
 mod point_scan;
 mod projection;
 mod reverse_entries;
@@ -24,10 +24,10 @@ use std::ffi::{CStr, c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, IndexAmRoutine, IndexBulkDeleteResult, IndexVacuumInfo, Relation};
 
-pub use self::backfill::fill_index;
 pub use self::build::{has_outdated_entries, rebuild_older_indexes};
 pub use self::conflicts::{end_conflict_search, is_abandoned};
 pub use self::layout::{IndexKind, IndexLayout, KeyColumn, describe_columns};
+pub use self::online::{has_interrupted_build, skip_validation};
 pub use self::point_scan::{install_point_scan, is_point_scan};
 pub use self::projection::KeyProjection;
 pub use self::scan::{FetchDescriptor, fetch_row, get_slot_scan};

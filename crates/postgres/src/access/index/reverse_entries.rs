@@ -7,6 +7,7 @@
 //! A build also writes a *marker*, the reverse entry of the empty row key. An index of format version 1 has no marker, and
 //! its old entries have no reverse entries. The same holds in version 2 if only a concatenation needs them.
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, c_void};
 use std::ptr::null_mut;
 
@@ -18,6 +19,7 @@ use waterline_transaction::{CommandId, Row, Snapshot};
 use waterline_types::schema::REVERSE_ENTRY_PREFIX;
 use waterline_types::{Replaced, Result, RowBuilder, RowReader, Value, error};
 
+use super::inverted::TokenLayout;
 use super::layout::IndexLayout;
 use crate::pg::error::Report;
 use crate::pg::ffi;
@@ -186,11 +188,25 @@ impl IndexLayout {
             let snapshot = Snapshot::at(transaction.get_newest_known_lsn());
             let Some(reverse_entry) = block_on(transaction.get(self.id, &key, snapshot))? else { return Ok(None) };
             transaction.update(self.id, &key[..], reverse_entry.origin, None, command)?;
-            match RowReader::new(&reverse_entry.row).next() {
-                Some(Ok(Value::Bytes(entry_key))) => Ok(Some(reverse_entry.row.slice_ref(entry_key))),
-                _ => Err(error!(Corrupt, "reverse entry {key:?} of index {} has no entry key", self.id)),
-            }
+            self.decode_reverse_row(row_key, &reverse_entry.row).map(Some)
         })
+    }
+
+    fn decode_reverse_row(&self, row_key: &[u8], row: &Bytes) -> Result<Bytes> {
+        match RowReader::new(row).next() {
+            Some(Ok(Value::Bytes(entry_key))) => Ok(row.slice_ref(entry_key)),
+            _ => Err(error!(Corrupt, "the reverse entry of row {row_key:?} in index {} has no entry key", self.id)),
+        }
+    }
+
+    /// Returns the keys of a row's reverse entry, whose row is `reverse_row`, and of the entries that it names.
+    pub fn list_entry_keys(&self, row_key: &[u8], reverse_row: &Bytes) -> Result<BTreeSet<Bytes>> {
+        let (content, reverse_key) = (self.decode_reverse_row(row_key, reverse_row)?, build_reverse_key(row_key));
+        if self.tokens.is_none() {
+            return Ok([content, reverse_key].into());
+        }
+        let keys = TokenLayout::decode_token_list(&content).map(|token| token.build_entry_key(row_key));
+        Ok(keys.chain([reverse_key]).collect())
     }
 
     /// Returns whether the index has the entry `entry_key` for the locked row `row_key`.

@@ -86,7 +86,7 @@ pub fn initialize_routine() {
         relation_copy_for_cluster: Some(storage::copy_rows),
         relation_vacuum: Some(storage::skip_vacuum),
         index_build_range_scan: Some(storage::refuse_index_type),
-        index_validate_scan: Some(crate::access::index::fill_index),
+        index_validate_scan: Some(crate::access::index::skip_validation),
         relation_size: Some(storage::get_size),
         relation_needs_toast_table: Some(storage::needs_toast_table),
         relation_fetch_toast_slice: Some(wide_values::fetch_value_slice),

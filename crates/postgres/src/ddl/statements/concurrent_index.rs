@@ -1,10 +1,10 @@
 //! The cluster-wide steps of CREATE INDEX, REINDEX and DROP INDEX with CONCURRENTLY. PostgreSQL runs their phases, each
-//! in a transaction of its own, and `index::backfill` fills a new index.
+//! in a transaction of its own, and `index::online` fills a new index.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use pgrx::pg_sys::panic::{CaughtError, ErrorReport};
+use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, FormData_pg_index, Node, NodeTag, Oid};
 
 use super::adaptations::{find_option, find_shared_relation};
@@ -20,8 +20,6 @@ use crate::pg::ffi::iter_pointers;
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, scan_catalog};
 
-/// The indexes that the running statement has made ready for writers.
-static READY_INDEXES: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
 static IS_BUILDING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The user and the security context that `rebuild_index` has replaced.
 static ORIGINAL_USER: BackendLocal<Cell<Option<(Oid, i32)>>> = BackendLocal::new(Cell::new(None));
@@ -48,13 +46,17 @@ pub unsafe fn run_build(
     if pgrx::is_a(statement, NodeTag::T_ReindexStmt) && !pg_sys::IsInTransactionBlock(is_top_level) {
         lock_named_relation(&*statement.cast());
     }
-    let Some(indexes) = split_reindex(statement) else { return run_with_cleanup(|| run_statement(plan)) };
+    let interrupted_index = find_interrupted_build(statement);
+    let Some(indexes) = interrupted_index.map(|_| Vec::new()).or_else(|| split_reindex(statement)) else {
+        return run_as_build(|| run_statement(plan));
+    };
     event_triggers::run_with_triggers(statement, |_| {
         pg_sys::PreventInTransactionBlock(is_top_level, c"REINDEX CONCURRENTLY".as_ptr());
         check_reindex_options(&*statement.cast());
         check_reindex_privilege(&*statement.cast());
+        interrupted_index.into_iter().for_each(|index| run_as_build(|| resume_build(index)));
         for index in indexes {
-            run_with_cleanup(|| rebuild_index(&*statement.cast(), index));
+            run_as_build(|| rebuild_index(&*statement.cast(), index));
         }
     });
 }
@@ -87,11 +89,7 @@ fn is_row_key(index: &FormData_pg_index) -> bool {
 /// Runs `statement` for the index `oid` alone, unless that has been dropped or has become the primary key.
 unsafe fn rebuild_index(statement: &pg_sys::ReindexStmt, oid: Oid) {
     // No deferred trigger or holdable cursor may be left for that transaction's commit.
-    if pg_sys::ActiveSnapshotSet() {
-        pg_sys::PopActiveSnapshot();
-    }
-    pg_sys::CommitTransactionCommand();
-    pg_sys::StartTransactionCommand();
+    start_next_transaction();
     // The statement commits, so it must start in a lasting context, and pops the snapshot that it starts with.
     pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext);
     let mode = pg_sys::ShareUpdateExclusiveLock;
@@ -199,30 +197,57 @@ unsafe fn check_reindex_privilege(statement: &pg_sys::ReindexStmt) {
     }
 }
 
-/// A heap's build meets duplicates and failing expressions before writers maintain the index. The backfill meets them
-/// later, so after an error the index is withdrawn from writers, who would fail on the same rows.
-unsafe fn run_with_cleanup(run_statement: impl FnOnce()) {
-    READY_INDEXES.take();
+fn run_as_build(run_statement: impl FnOnce()) {
     let was_building = IS_BUILDING.replace(true);
     let result = catch_unwind(AssertUnwindSafe(run_statement));
     IS_BUILDING.set(was_building);
-    let Err(panic) = result else { return };
-    let indexes = READY_INDEXES.take();
-    if indexes.is_empty() || !matches!(panic.downcast_ref(), Some(CaughtError::PostgresError(_))) {
-        resume_unwind(panic);
-    }
-    pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext);
-    let error = pg_sys::CopyErrorData();
-    pg_sys::FlushErrorState();
+    result.unwrap_or_else(|panic| resume_unwind(panic));
+}
 
-    pg_sys::AbortCurrentTransaction();
-    pg_sys::StartTransactionCommand();
+/// Returns the index that `statement` names, if it is a REINDEX and the job of that index is open.
+unsafe fn find_interrupted_build(statement: *mut Node) -> Option<Oid> {
+    let statement = pgrx::is_a(statement, NodeTag::T_ReindexStmt).then(|| &*statement.cast::<pg_sys::ReindexStmt>())?;
+    let names_index = statement.kind == pg_sys::ReindexObjectType::REINDEX_OBJECT_INDEX;
+    let oid = names_index.then(|| find_shared_relation(statement.relation))??;
+    let is_index = pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_INDEX;
+    let index = (is_index && may_maintain_table(get_table(oid)))
+        .then(|| OpenRelation::try_open(oid, pg_sys::AccessShareLock))??;
+    crate::access::index::has_interrupted_build(index.0).then_some(oid)
+}
+
+/// Runs the remaining phases of CREATE INDEX CONCURRENTLY. A new index could not use the files of the finished tasks.
+unsafe fn resume_build(index: Oid) {
+    let (table, mode) = (get_table(index), pg_sys::ShareUpdateExclusiveLock as i32);
+    let mut lock = pg_sys::LockRelId { relId: table, dbId: pg_sys::MyDatabaseId };
+    pg_sys::LockRelationIdForSession(&mut lock, mode);
+    pg_sys::pgstat_progress_start_command(pg_sys::ProgressCommandType::PROGRESS_COMMAND_CREATE_INDEX, table);
+    for (parameter, value) in [
+        (pg_sys::PROGRESS_CREATEIDX_COMMAND, pg_sys::PROGRESS_CREATEIDX_COMMAND_REINDEX_CONCURRENTLY),
+        (pg_sys::PROGRESS_CREATEIDX_INDEX_OID.into(), index.into()),
+    ] {
+        pg_sys::pgstat_progress_update_param(parameter as i32, value.into());
+    }
+    start_next_transaction();
     pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
-    indexes.into_iter().for_each(|index| clear_ready_flag(index));
+    pg_sys::index_concurrently_build(table, index);
+    start_next_transaction();
+    let min_running_xid = (*pg_sys::GetTransactionSnapshot()).xmin;
+    start_next_transaction();
+    pg_sys::WaitForOlderSnapshots(min_running_xid, true);
+    pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+    pg_sys::index_set_state_flags(index, pg_sys::IndexStateFlagsAction::INDEX_CREATE_SET_VALID);
     pg_sys::PopActiveSnapshot();
+    pg_sys::CacheInvalidateRelcacheByRelid(table);
+    pg_sys::UnlockRelationIdForSession(&mut lock, mode);
+    pg_sys::pgstat_progress_end_command();
+}
+
+unsafe fn start_next_transaction() {
+    if pg_sys::ActiveSnapshotSet() {
+        pg_sys::PopActiveSnapshot();
+    }
     pg_sys::CommitTransactionCommand();
     pg_sys::StartTransactionCommand();
-    pg_sys::ReThrowError(error);
 }
 
 /// Returns the indexes that a concurrent REINDEX selects, without the primary keys, which are the tables themselves.
@@ -260,19 +285,6 @@ unsafe fn split_reindex(statement: *mut Node) -> Option<Vec<Oid>> {
         .then(|| indexes.iter().map(|index| index.indexrelid).collect())
 }
 
-unsafe fn clear_ready_flag(oid: Oid) {
-    let table = pg_sys::IndexGetRelation(oid, true);
-    let Some(table) = OpenRelation::try_open(table, pg_sys::ShareUpdateExclusiveLock) else { return };
-    let (cache, zero) = (pg_sys::SysCacheIdentifier::INDEXRELID as i32, pg_sys::Datum::null());
-    let tuple = pg_sys::SearchSysCacheCopy(cache, oid.into(), zero, zero, zero);
-    if !tuple.is_null() && !get_form::<FormData_pg_index>(tuple).indisvalid {
-        get_form::<FormData_pg_index>(tuple).indisready = false;
-        let indexes = OpenRelation::open(catalog::INDEX.into(), pg_sys::RowExclusiveLock);
-        pg_sys::CatalogTupleUpdate(indexes.0, &raw mut (*tuple).t_self, tuple);
-        pg_sys::CacheInvalidateRelcache(table.0);
-    }
-}
-
 /// Must run before `captured` is published. Where PostgreSQL has waited for the local transactions that may still use
 /// an index, before it stops maintaining it and before it drops it, waits for those of the other nodes.
 pub unsafe fn observe_index_changes(captured: &[CapturedCatalog]) {
@@ -282,8 +294,6 @@ pub unsafe fn observe_index_changes(captured: &[CapturedCatalog]) {
         let index = get_form::<FormData_pg_index>(row.tuple);
         if !index.indislive {
             barriers.push(HeldLock::for_barrier(index.indrelid));
-        } else if row.state == RowState::Inserted && index.indisready && !index.indisvalid {
-            READY_INDEXES.borrow_mut().push(index.indexrelid);
         }
     }
     peers::acquire_locks(&barriers);

@@ -229,7 +229,9 @@ unsafe fn rebuild_index(oid: Oid) {
         super::restarts::restart_unless_free(table, oid);
     }
     if lock_stored_index(oid)
-        && OpenRelation::try_open(oid, pg_sys::NoLock).is_some_and(|index| (*(*index.0).rd_index).indisready)
+        && OpenRelation::try_open(oid, pg_sys::NoLock).is_some_and(|index| {
+            (*(*index.0).rd_index).indisready || crate::access::index::has_interrupted_build(index.0)
+        })
     {
         super::index_changes::reindex_index(oid);
     }

@@ -20,6 +20,10 @@ impl TokenLayout {
         (!list.is_empty()).then_some(list)
     }
 
+    pub fn decode_token_list(mut list: &[u8]) -> impl Iterator<Item = Token> {
+        std::iter::from_fn(move || Some(Token(varint::read_bytes(&mut list)?.to_vec())))
+    }
+
     /// Writes the entries of a row that has none.
     pub unsafe fn insert_entries(
         &self,
@@ -29,9 +33,7 @@ impl TokenLayout {
         command: CommandId,
     ) {
         let tokens = self.extract_tokens(index_relation, values);
-        transaction::with(|transaction| {
-            index.write_tokens(transaction, (row_key, &tokens), |_| true, Replaced::Nothing, command)
-        });
+        transaction::with(|transaction| index.write_tokens(transaction, (row_key, &tokens), |_| true, command));
     }
 
     /// Deletes the entries of the locked row in `old_slot`. With `new_slot`, which holds its next version under the same key,
@@ -52,12 +54,11 @@ impl TokenLayout {
         let mut old_tokens: BTreeSet<_> = computed_tokens.into_iter().map(|(token, _)| token).collect();
         if index.has_reverse_entries {
             let list = index.take_reverse_entry(row_key, command).unwrap_or_default();
-            let mut input = &list[..];
-            old_tokens.extend(std::iter::from_fn(|| Some(Token(varint::read_bytes(&mut input)?.to_vec()))));
+            old_tokens.extend(Self::decode_token_list(&list));
         }
         transaction::with(|transaction| {
             let is_missing = |token: &Token| !old_tokens.remove(token);
-            index.write_tokens(transaction, (row_key, &new_tokens), is_missing, Replaced::Nothing, command)?;
+            index.write_tokens(transaction, (row_key, &new_tokens), is_missing, command)?;
             let mut keys = old_tokens.iter().map(|token| token.build_entry_key(row_key));
             keys.try_for_each(|key| transaction.write(index.id, key, Replaced::Unknown, None, command))
         });
@@ -66,12 +67,11 @@ impl TokenLayout {
 
 impl IndexLayout {
     /// Writes the reverse entry of a locked row, and the entries of those of its `tokens` that satisfy `is_missing`.
-    pub fn write_tokens(
+    fn write_tokens(
         &self,
         transaction: &mut StorageTransaction,
         (row_key, tokens): (&[u8], &[(Token, Vec<u8>)]),
         mut is_missing: impl FnMut(&Token) -> bool,
-        replaced: Replaced,
         command: CommandId,
     ) -> Result<()> {
         if self.has_reverse_entries
@@ -80,7 +80,7 @@ impl IndexLayout {
             self.write_reverse_entry(transaction, row_key, &list, Replaced::Nothing, command)?;
         }
         tokens.iter().filter(|(token, _)| is_missing(token)).try_for_each(|(token, row)| {
-            transaction.write(self.id, &token.build_entry_key(row_key)[..], replaced, Some(row), command)
+            transaction.write(self.id, &token.build_entry_key(row_key)[..], Replaced::Nothing, Some(row), command)
         })
     }
 }
