@@ -2,6 +2,7 @@
 //!
 //! Beyond the concurrency that saturates storage, more transactions only hold their locks for longer. So the limit
 //! falls while most commits take much longer than the fastest recent one, and rises while they do not and others wait.
+//! Commits that are slow even at the lowest limit are not slow from load, so their latency becomes the new baseline.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
@@ -18,7 +19,8 @@ const MIN_LIMIT: usize = 128;
 const INITIAL_LIMIT: usize = 512;
 /// A commit is slow if it takes this many times the fastest one's latency, plus `LATENCY_ALLOWANCE`.
 const LATENCY_FACTOR: u64 = 4;
-const LATENCY_ALLOWANCE: Duration = Duration::from_millis(25);
+/// A leader's contended machine adds 30 to 60 ms at rates far below its capacity.
+const LATENCY_ALLOWANCE: Duration = Duration::from_millis(75);
 /// The fastest latency is that of the last one or two periods of this many intervals.
 const BASELINE_INTERVAL_COUNT: usize = 1200;
 
@@ -123,7 +125,10 @@ impl Admission {
         let is_stalled = fast_count == 0 && state.open_commit_count > 0;
         state.open_commit_count =
             state.open_commit_count.wrapping_add(started_count).wrapping_sub(fast_count + slow_count);
-        if slow_count > fast_count {
+        if slow_count > fast_count && state.running_count <= MIN_LIMIT && state.limit == MIN_LIMIT {
+            state.previous_min_latency_us = u64::MAX;
+            self.min_latency_us.store(u64::MAX, Ordering::Relaxed);
+        } else if slow_count > fast_count {
             state.limit = (state.limit - state.limit / 8).max(MIN_LIMIT);
         } else if !is_stalled && !state.waiters.is_empty() {
             state.limit += state.limit / 8;
@@ -190,8 +195,9 @@ impl Drop for Permit<'_> {
 mod tests {
     use super::*;
 
-    /// Returns the limits of a node with 20,000 clients, whose storage commits `capacity` a second in at least 5 ms.
-    fn simulate_overload(capacity: f64) -> Vec<usize> {
+    /// Returns the limits of a node with 20,000 clients, whose storage commits `capacity` a second. Its lowest latency
+    /// has changed from 5 ms to `min_latency_seconds`.
+    fn simulate_overload(capacity: f64, min_latency_seconds: f64) -> Vec<usize> {
         let admission = Admission::new();
         admission.record_latency(Duration::ZERO, false);
         admission.record_latency(Duration::from_millis(5), true);
@@ -200,17 +206,28 @@ mod tests {
             let permits: Vec<_> = (0..20_000).map(|_| admission.request_permit()).collect();
             let running_count = permits.iter().filter(|permit| permit.is_admitted()).count();
             admission.started_commit_count.fetch_add(1, Ordering::Relaxed);
-            admission.record_latency(Duration::from_secs_f64((running_count as f64 / capacity).max(0.005)), true);
+            admission.record_latency(
+                Duration::from_secs_f64((running_count as f64 / capacity).max(min_latency_seconds)),
+                true,
+            );
             admission.adjust_limit().0
         };
-        (0..60).map(run_interval).skip(40).collect()
+        (0..80).map(run_interval).skip(60).collect()
     }
 
     #[test]
     fn limit_settles_where_storage_is_saturated_and_commits_are_not_slow() {
-        for capacity in [10_000.0, 200_000.0] {
-            let latencies = simulate_overload(capacity).into_iter().map(|limit| limit as f64 / capacity);
-            latencies.for_each(|seconds| assert!((0.03..0.06).contains(&seconds), "{seconds} s at {capacity}"));
+        for capacity in [10_000.0, 150_000.0] {
+            let latencies = simulate_overload(capacity, 0.005).into_iter().map(|limit| limit as f64 / capacity);
+            latencies.for_each(|seconds| assert!((0.08..0.11).contains(&seconds), "{seconds} s at {capacity}"));
+        }
+    }
+
+    #[test]
+    fn limit_recovers_from_latency_that_load_does_not_cause() {
+        let (capacity, latency_seconds) = (10_000.0, 0.2);
+        for limit in simulate_overload(capacity, latency_seconds) {
+            assert!(limit as f64 >= capacity * latency_seconds, "a limit of {limit} leaves storage idle");
         }
     }
 
