@@ -4,6 +4,9 @@
 //! of LSNs skipped before it and the record. Only filtered batches skip LSNs. Everything is in postcard's format.
 //! The header has the format version of the records, and the timestamp of all commits among them.
 
+mod columns;
+mod transposition;
+
 use std::cell::RefCell;
 
 use bytes::Bytes;
@@ -11,6 +14,7 @@ use waterline_types::versions::{check_readable_version, decode_prefix};
 use waterline_types::{ClusterVersion, Lsn, Record, Result, error};
 use zstd::bulk::{Compressor, Decompressor};
 
+use self::transposition::{restore_body, transpose_body};
 use crate::transport::MAX_FRAME_BYTES;
 
 /// Smaller bodies gain too little from compression, and larger ones would hold up the commits behind them.
@@ -29,10 +33,13 @@ const LAST_UNVERSIONED_FORMAT: u32 = 3;
 const TAG_PLAIN: u8 = 2;
 const TAG_LZ4: u8 = 3;
 const TAG_ZSTD: u8 = 4;
+const TAG_TRANSPOSED: u8 = 6;
 
 pub(crate) const ZSTD_LEVEL: i32 = 1;
 /// Smaller batches come with rates at which bytes limit nothing.
 const MIN_ZSTD_BYTES: usize = 16 << 10;
+/// Transposing takes 5 µs for each commit. Batches of fewer come with rates at which that costs more than their bytes.
+const MIN_TRANSPOSED_COMMIT_COUNT: usize = 128;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(ZSTD_LEVEL).expect("the level is valid").into();
@@ -43,7 +50,7 @@ thread_local! {
 pub enum Compression {
     /// LZ4.
     Fast,
-    /// For batches that cross a network: large ones take a fifth fewer bytes with Zstandard, at twice the CPU time.
+    /// For batches that cross a network: Zstandard for large ones, by column if they have many commits.
     Dense,
 }
 
@@ -99,6 +106,10 @@ pub fn decode_batch(batch: &[u8], mut visit: impl FnMut(Lsn, Record)) -> Result<
             decompressed = result.map_err(|cause| corrupt(&cause))?;
             &decompressed
         }
+        TAG_TRANSPOSED if COMPRESSED_SIZES.contains(&header.body_bytes) => {
+            decompressed = restore_body(stored_body, header.body_bytes).ok_or_else(|| corrupt(&"invalid columns"))?;
+            &decompressed
+        }
         _ => return Err(corrupt(&"invalid header")),
     };
     let (mut lsn, mut version) = (header.after, header.version);
@@ -128,11 +139,21 @@ pub struct BatchEncoder {
     after: Lsn,
     last_lsn: Lsn,
     body: Vec<u8>,
+    record_sizes: Vec<usize>,
+    commit_count: usize,
 }
 
 impl BatchEncoder {
     pub fn new(after: Lsn, version: ClusterVersion) -> Self {
-        Self { start_version: version, end_version: version, after, last_lsn: after, body: Vec::new() }
+        Self {
+            start_version: version,
+            end_version: version,
+            after,
+            last_lsn: after,
+            body: Vec::new(),
+            record_sizes: Vec::new(),
+            commit_count: 0,
+        }
     }
 
     /// Appends `record` and returns its encoded size. `lsn` must increase.
@@ -143,7 +164,10 @@ impl BatchEncoder {
         if let Record::RaiseClusterVersion(version) = record {
             self.end_version = self.end_version.max(*version);
         }
-        self.body.len() - previous_size
+        let size = self.body.len() - previous_size;
+        self.record_sizes.push(size);
+        self.commit_count += usize::from(matches!(record, Record::Commit(_)));
+        size
     }
 
     /// Returns the batch, which covers the log through `through_lsn`, and starts the next.
@@ -160,7 +184,9 @@ impl BatchEncoder {
             lsn_count: through_lsn.0 - after.0,
             body_bytes: body.len(),
         };
-        PlainBatch { header, body }
+        let (record_sizes, commit_count) =
+            (std::mem::take(&mut self.record_sizes), std::mem::take(&mut self.commit_count));
+        PlainBatch { header, body: body.into(), record_sizes, commit_count }
     }
 }
 
@@ -168,7 +194,9 @@ impl BatchEncoder {
 #[derive(Debug)]
 pub struct PlainBatch {
     header: BatchHeader,
-    body: Vec<u8>,
+    body: Bytes,
+    record_sizes: Vec<usize>,
+    commit_count: usize,
 }
 
 impl PlainBatch {
@@ -176,20 +204,27 @@ impl PlainBatch {
         self.body.len()
     }
 
+    fn compress_densely(&self) -> (u8, Vec<u8>) {
+        if self.commit_count >= MIN_TRANSPOSED_COMMIT_COUNT
+            && let Some(columns) = transpose_body(&self.body, &self.record_sizes)
+        {
+            return (TAG_TRANSPOSED, columns);
+        }
+        let result = COMPRESSOR.with_borrow_mut(|context| context.compress(&self.body));
+        (TAG_ZSTD, result.expect("the output buffer fits any result"))
+    }
+
     pub fn compress(self, compression: Compression) -> Bytes {
         let body_bytes = self.body.len();
         let compressed = COMPRESSED_SIZES.contains(&body_bytes).then(|| match compression {
-            Compression::Dense if body_bytes >= MIN_ZSTD_BYTES => {
-                let result = COMPRESSOR.with_borrow_mut(|context| context.compress(&self.body));
-                (TAG_ZSTD, result.expect("the output buffer fits any result"))
-            }
+            Compression::Dense if body_bytes >= MIN_ZSTD_BYTES => self.compress_densely(),
             _ => (TAG_LZ4, lz4_flex::compress(&self.body)),
         });
         let (tag, stored_body) = match &compressed {
             Some((tag, compressed)) if compressed.len() < body_bytes - body_bytes / MIN_SAVING_DIVISOR => {
-                (*tag, compressed)
+                (*tag, &compressed[..])
             }
-            _ => (TAG_PLAIN, &self.body),
+            _ => (TAG_PLAIN, &self.body[..]),
         };
         let mut batch = Vec::with_capacity(MAX_HEADER_BYTES + stored_body.len());
         BatchHeader { tag, ..self.header }.encode(&mut batch);
