@@ -41,6 +41,8 @@ enum Command {
     BenchSuites(Forwarded),
     /// Connect thousands of clients under load; see `cargo xtask bench-logins --help`
     BenchLogins(Forwarded),
+    /// Move the workload in from stock PostgreSQL; see `cargo xtask bench-migration --help`
+    BenchMigration(Forwarded),
     /// Time the five reports through psql and in DuckDB; see `cargo xtask bench-reports --help`
     BenchReports(Forwarded),
     /// Queue many clients on one row beside a load; see `cargo xtask bench-hot-row --help`
@@ -118,6 +120,9 @@ fn main() -> Result<()> {
         }
         Command::BenchLogins(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.logins", &forwarded.arguments)
+        }
+        Command::BenchMigration(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.migration", &forwarded.arguments)
         }
         Command::BenchReports(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.reports", &forwarded.arguments)

@@ -36,7 +36,7 @@ pub struct TableColumn {
     pub is_bytea: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Destination {
     /// These two are quoted for SQL.
     pub name: String,
@@ -44,7 +44,7 @@ pub struct Destination {
     pub columns: Vec<TableColumn>,
     /// The tables and indexes in which two tasks may have the same key.
     pub unique_tables: BTreeSet<TableId>,
-    obstacles: Vec<String>,
+    pub obstacles: Vec<String>,
     #[serde(skip)]
     pub database: String,
     /// With its partitions and indexes.

@@ -4,9 +4,9 @@
 //! always gives the same tasks, and the log knows which are finished, so the command keeps no state of its own.
 
 mod csv;
-mod destination;
+pub mod destination;
 mod input;
-mod job;
+pub mod job;
 mod parquet;
 mod progress;
 mod tasks;

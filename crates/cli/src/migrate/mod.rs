@@ -1,0 +1,50 @@
+//! `waterline migrate`: copies a PostgreSQL database and follows its changes. [`waterline_migration`] is the data path.
+
+mod copy;
+mod cutover;
+mod preparation;
+mod report;
+mod snapshot;
+mod start;
+mod state;
+mod status;
+mod verify;
+mod worker;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+use self::state::{Migration, MigrationTarget};
+
+#[derive(Subcommand)]
+pub enum MigrateCommand {
+    /// Check and copy the source, then follow it in the background; or resume after an interruption
+    Start(start::StartArguments),
+    /// Show the progress and the lag
+    Status {
+        #[command(flatten)]
+        target: MigrationTarget,
+        #[arg(long)]
+        json: bool,
+    },
+    /// Compare each table's checksum in the source and the target, at one position
+    Verify(MigrationTarget),
+    /// Once the application has stopped writing: catch up, set the sequences and drop the source's slot
+    Cutover(MigrationTarget),
+    /// Stop, and drop the source's slot and publication
+    Abort(MigrationTarget),
+    #[command(hide = true)]
+    Worker(MigrationTarget),
+}
+
+pub async fn run_command(command: MigrateCommand) -> Result<()> {
+    let open_migration = Migration::open_existing;
+    match command {
+        MigrateCommand::Start(arguments) => start::start_migration(arguments).await,
+        MigrateCommand::Status { target, json } => status::print_status(&open_migration(&target)?, json).await,
+        MigrateCommand::Verify(target) => verify::compare_checksums(&open_migration(&target)?).await,
+        MigrateCommand::Cutover(target) => cutover::run_cutover(&open_migration(&target)?).await,
+        MigrateCommand::Abort(target) => cutover::abort_migration(&open_migration(&target)?).await,
+        MigrateCommand::Worker(target) => worker::run_worker(&open_migration(&target)?).await,
+    }
+}

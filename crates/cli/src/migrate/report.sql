@@ -1,0 +1,46 @@
+WITH relations AS (
+    SELECT oid, oid::regclass AS name, relpersistence, relreplident, relowner, relkind,
+        EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, pg_class.oid, 'e')) AS is_member
+    FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace::regnamespace::text <> 'information_schema'
+), tables AS (
+    SELECT relations.*, indkey FROM relations LEFT JOIN pg_index ON indrelid = oid AND indimmediate AND indisvalid
+        AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
+    WHERE relkind = 'r' AND NOT is_member
+)
+SELECT true AS is_refusal, 'wal_level is ' || current_setting('wal_level') || '; set it to logical' AS message
+WHERE current_setting('wal_level') <> 'logical'
+UNION ALL SELECT true, 'the source is older than PostgreSQL 14' WHERE current_setting('server_version_num')::int < 140000
+UNION ALL SELECT true, 'the source is a standby; connect to its primary' WHERE pg_is_in_recovery()
+UNION ALL SELECT true, 'two free replication slots are needed; raise max_replication_slots'
+WHERE (SELECT count(*) FROM pg_replication_slots) + 2 > current_setting('max_replication_slots')::int
+UNION ALL SELECT true, 'three free WAL senders are needed; raise max_wal_senders'
+WHERE (SELECT count(*) FROM pg_stat_replication) + 3 > current_setting('max_wal_senders')::int
+UNION ALL SELECT true, format('the role %I lacks the CREATE privilege on the database', current_user)
+WHERE NOT has_database_privilege(current_database(), 'CREATE')
+UNION ALL SELECT true, 'the database has large objects; move them to a bytea column' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
+UNION ALL SELECT true, format('the role %I cannot publish %s; grant it the role %s', current_user, name, relowner::regrole)
+FROM tables WHERE NOT pg_has_role(relowner, 'USAGE')
+UNION ALL SELECT true, format('the role %I cannot read all of %s; it needs SELECT and BYPASSRLS', current_user, name)
+FROM relations WHERE relkind IN ('r', 'S') AND NOT is_member AND (NOT has_table_privilege(oid, 'SELECT') OR row_security_active(oid))
+UNION ALL SELECT true, format('%s is unlogged, so its changes cannot be followed; run ALTER TABLE %1$s SET LOGGED', name)
+FROM tables WHERE relpersistence = 'u'
+UNION ALL SELECT true, format('%s has no replica identity, so a publication would make its UPDATEs and DELETEs fail; '
+    'add a primary key, or run ALTER TABLE %1$s REPLICA IDENTITY FULL', name)
+FROM tables WHERE relreplident <> 'f' AND indkey IS NULL
+UNION ALL SELECT true, format('the replica identity of %s has the generated column %I, which the source cannot publish; '
+    'use an index without it', name, attname)
+FROM tables JOIN pg_attribute ON attrelid = oid AND NOT attisdropped
+WHERE attgenerated = 'v' AND relreplident = 'f'
+    OR attgenerated = 's' AND attnum = ANY (indkey) AND current_setting('server_version_num')::int < 180000
+UNION ALL SELECT true, format('%s is configuration of the extension %I, whose rows cannot be migrated; use pg_dump', name, extname)
+FROM relations JOIN pg_extension ON relations.oid = ANY (extconfig)
+UNION ALL SELECT false, format('the function %s mentions %s, which may be refused when it runs', oid::regprocedure, words[1])
+FROM pg_proc, regexp_match(coalesce(pg_get_function_sqlbody(oid), prosrc),
+    '\m(lo_\w+|(?:pg|txid)_current_snapshot|pg_current_wal_\w+|xmin|xmax|tablesample)\M', 'i') AS words
+WHERE oid >= 16384 AND words IS NOT NULL AND probin IS NULL
+UNION ALL SELECT false, format('the setting %s of ALTER DATABASE or ALTER ROLE IN DATABASE is not copied', split_part(setting, '=', 1))
+FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, unnest(setconfig) AS setting WHERE datname = current_database()
+UNION ALL SELECT true, 'synchronous_standby_names has *, so commits could wait for the migration; name the standbys'
+WHERE current_setting('synchronous_standby_names') LIKE '%*%'
+UNION ALL SELECT false, 'the privileges of GRANT ON DATABASE are not copied'
+FROM pg_database WHERE datname = current_database() AND datacl IS NOT NULL

@@ -1,0 +1,42 @@
+//! The data path of `waterline migrate`: source, [`spool`], [`batch`], [`apply`], target.
+
+pub mod apply;
+mod batch;
+mod pgoutput;
+pub mod source;
+pub mod spool;
+mod statements;
+pub mod table;
+pub mod target;
+
+/// The SQLSTATE classes of errors that a retry can overcome.
+const TRANSIENT_ERROR_CLASSES: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];
+
+/// An error that a retry would meet again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct PermanentError(pub String);
+
+pub fn create_schema_error(cause: impl std::fmt::Display) -> anyhow::Error {
+    PermanentError(format!("the source's schema has changed: {cause}")).into()
+}
+
+/// Returns the SQLSTATE that the source or the target reported.
+pub fn get_sqlstate(error: &anyhow::Error) -> Option<&str> {
+    match error.downcast_ref::<tokio_postgres::Error>() {
+        Some(error) => error.code().map(|sqlstate| sqlstate.code()),
+        None => error.downcast_ref::<source::SourceError>()?.get_sqlstate(),
+    }
+}
+
+pub fn is_permanent(error: &anyhow::Error) -> bool {
+    let is_transient = |sqlstate: &str| TRANSIENT_ERROR_CLASSES.iter().any(|class| sqlstate.starts_with(class));
+    error.is::<PermanentError>() || get_sqlstate(error).is_some_and(|sqlstate| !is_transient(sqlstate))
+}
+
+/// Both sides use these, so that a value has one text form, and no configured timeout or policy applies.
+const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c datestyle=ISO,MDY -c intervalstyle=postgres -c timezone=UTC \
+    -c extra_float_digits=3 -c bytea_output=hex -c lc_monetary=C -c xmloption=content -c array_nulls=on \
+    -c standard_conforming_strings=on -c row_security=off -c client_min_messages=error -c statement_timeout=0 \
+    -c lock_timeout=0 -c idle_session_timeout=0 -c idle_in_transaction_session_timeout=0 \
+    -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed";

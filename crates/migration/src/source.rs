@@ -1,0 +1,151 @@
+//! Reaches the source through PostgreSQL's own clients, so that its URL means what it means to libpq.
+//!
+//! Invariant: the password is in no argument and no message. [`Source::create_command`] passes it in the environment.
+
+use std::io::{Seek, Write};
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, bail, ensure};
+use percent_encoding::percent_decode_str;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::process::{Child, Command};
+
+use crate::SESSION_OPTIONS;
+
+/// The parameter exists since PostgreSQL 17. The statement prints nothing.
+pub const DISABLE_TRANSACTION_TIMEOUT: &str =
+    "SELECT count(set_config(name, '0', false)) FROM pg_settings WHERE name = 'transaction_timeout' \\gset\n";
+/// The URL's own parameters follow these, and so override them.
+const DEFAULT_PARAMETERS: &str = "connect_timeout=10&keepalives_idle=10&keepalives_interval=5&keepalives_count=10&application_name=waterline_migrate";
+const RESTRICT_KEY: &str = "waterline";
+
+/// The standard error of a client that failed.
+#[derive(Debug, thiserror::Error)]
+#[error("source: {}", self.0.lines().filter(|line| !line.starts_with("LOCATION:")).collect::<Vec<_>>().join(" "))]
+pub struct SourceError(pub String);
+
+impl SourceError {
+    pub fn get_sqlstate(&self) -> Option<&str> {
+        let (sqlstate, _) = self.0.split_once("ERROR:  ")?.1.split_once(": ")?;
+        (sqlstate.len() == 5).then_some(sqlstate)
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SourceUrl {
+    /// Without the password and the options.
+    pub public_url: String,
+    pub password: Option<String>,
+    options: String,
+}
+
+impl SourceUrl {
+    pub fn parse_url(url: &str) -> Result<Self> {
+        let remainder = ["postgresql://", "postgres://"].iter().find_map(|scheme| url.trim().strip_prefix(scheme));
+        let remainder = remainder.context("--source must be a URL that starts with postgresql://")?;
+        let decode_text =
+            |text| percent_decode_str(text).decode_utf8().map(String::from).context("--source is not UTF-8");
+        let (credentials, remainder) =
+            remainder.split_once('@').filter(|(prefix, _)| !prefix.contains('/')).unwrap_or(("", remainder));
+        let (user, mut password) =
+            credentials.split_once(':').map_or((credentials, None), |(user, text)| (user, Some(text)));
+        let (location, query) = remainder.split_once('?').unwrap_or((remainder, ""));
+        ensure!(
+            !location.contains('@'),
+            "--source has an ambiguous @; write @ as %40 and / as %2F in a name or password"
+        );
+        let (mut public_url, mut options) = (format!("postgresql://{user}@{location}?{DEFAULT_PARAMETERS}"), "");
+        for parameter in query.split('&').filter(|parameter| !parameter.is_empty()) {
+            let (name, value) = parameter.split_once('=').context("a parameter of --source has no value")?;
+            match decode_text(name)?.as_str() {
+                "password" => password = Some(value),
+                "options" => options = value,
+                "client_encoding" | "replication" => {}
+                "sslpassword" | "oauth_client_secret" => {
+                    bail!("--source may not have {name}; put it in a libpq service file")
+                }
+                _ => public_url += &format!("&{parameter}"),
+            }
+        }
+        Ok(Self { public_url, password: password.map(decode_text).transpose()?, options: decode_text(options)? })
+    }
+}
+
+pub fn parse_lsn(text: &str) -> Result<u64> {
+    let (high, low) = text.trim().split_once('/').with_context(|| format!("{text:?} is not an LSN"))?;
+    Ok(u64::from_str_radix(high, 16)? << 32 | u64::from_str_radix(low, 16)?)
+}
+
+pub fn format_lsn(lsn: u64) -> String {
+    format!("{:X}/{:X}", lsn >> 32, lsn as u32)
+}
+
+pub(crate) async fn wait_for_output(child: Child) -> Result<String> {
+    let output = child.wait_with_output().await?;
+    ensure!(
+        output.status.success(),
+        SourceError(format!("{} ({})", String::from_utf8_lossy(&output.stderr).trim(), output.status))
+    );
+    Ok(String::from_utf8(output.stdout)?.trim_end().to_owned())
+}
+
+pub struct Source {
+    pub url: SourceUrl,
+    pub program_directory: PathBuf,
+}
+
+impl Source {
+    /// `url_suffix` has further parameters, each after an ampersand.
+    pub fn create_command(&self, program: &str, url_suffix: &str) -> Command {
+        let mut command = Command::new(self.program_directory.join(program));
+        command.args(["--no-password", &format!("--dbname={}&client_encoding=UTF8{url_suffix}", self.url.public_url)]);
+        command.env("PGOPTIONS", format!("{} {SESSION_OPTIONS}", self.url.options));
+        command
+            .env_remove("PGTZ")
+            .env_remove("PGDATESTYLE")
+            .envs(self.url.password.iter().map(|text| ("PGPASSWORD", text)));
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+        command
+    }
+
+    pub fn create_psql_command(&self, url_suffix: &str) -> Command {
+        let mut command = self.create_command("psql", url_suffix);
+        command.args(["-XqAt", "--set=VERBOSITY=verbose", "--set=ON_ERROR_STOP=on"]);
+        command
+    }
+
+    pub fn spawn_script(&self, script: &str) -> Result<Child> {
+        let mut input = tempfile::tempfile()?;
+        writeln!(input, "{DISABLE_TRANSACTION_TIMEOUT}{script}")?;
+        input.rewind()?;
+        self.create_psql_command("").stdin(input).spawn().context("cannot run psql")
+    }
+
+    pub async fn run_script(&self, script: &str) -> Result<String> {
+        wait_for_output(self.spawn_script(script)?).await
+    }
+
+    /// The fields of `T` are the columns of `query`.
+    pub async fn query_rows<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>> {
+        let script = format!("SELECT coalesce(json_agg(result), '[]') FROM ({query}) AS result");
+        Ok(serde_json::from_str(&self.run_script(&script).await?)?)
+    }
+
+    /// Returns SQL without psql's commands. An unchanged schema gives the same text.
+    pub async fn dump_schema(&self) -> Result<String> {
+        let mut command = self.create_command("pg_dump", "");
+        command.args(["--schema-only", "--encoding=UTF8", "--no-tablespaces", "--no-table-access-method"]);
+        command.args(["--no-publications", "--no-subscriptions", "--restrict-key", RESTRICT_KEY]);
+        let dump = wait_for_output(command.spawn().context("cannot run pg_dump")?).await?;
+        let bounds = dump.find("\nSET ").zip(dump.rfind(&format!("\\unrestrict {RESTRICT_KEY}")));
+        bounds.map(|(start, end)| dump[start..end].to_owned()).context("the output of pg_dump has an unknown format")
+    }
+
+    /// Commits an empty transaction that pgoutput sends. The returned LSN is above all earlier commits, and at most its own.
+    pub async fn emit_marker(&self) -> Result<u64> {
+        let script = "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'waterline_migration', '')";
+        parse_lsn(&self.run_script(script).await?)
+    }
+}

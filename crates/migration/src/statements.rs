@@ -1,0 +1,208 @@
+//! The statements that write one transaction's share of a batch to one table. Each must affect the expected row count.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use futures::SinkExt;
+use tokio_postgres::Client;
+use tokio_postgres::types::ToSql;
+
+use crate::PermanentError;
+use crate::pgoutput::{Row, Value};
+use crate::table::Table;
+
+const COPY_MESSAGE_BYTES: usize = 64 << 10;
+/// The statistics date from the copy, so the planner would scan a table that has grown since in every batch.
+const KEYED_PLAN_SETTINGS: &str =
+    "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_nestloop = on";
+const KEYLESS_PLAN_SETTINGS: &str = "SET enable_seqscan = on; SET enable_hashjoin = on; SET enable_nestloop = off";
+
+/// Rows as array parameters: a `number` for each, and text columns.
+#[derive(Default)]
+struct RowArrays {
+    numbers: Vec<i64>,
+    columns: Vec<Vec<Option<String>>>,
+}
+
+impl RowArrays {
+    fn push_row<'a>(&mut self, number: i64, values: impl Iterator<Item = Option<&'a [u8]>>) -> Result<()> {
+        self.numbers.push(number);
+        for (index, value) in values.enumerate() {
+            if index == self.columns.len() {
+                self.columns.push(Vec::new());
+            }
+            self.columns[index].push(value.map(str::from_utf8).transpose()?.map(str::to_owned));
+        }
+        Ok(())
+    }
+
+    /// Appends the arrays to `parameters`, and returns a FROM item with the columns `number`, `c0`, `c1` and so on.
+    fn bind_arrays<'a>(&'a self, alias: &str, parameters: &mut Vec<&'a (dyn ToSql + Sync)>) -> String {
+        parameters.push(&self.numbers);
+        let (mut arrays, mut names) = (format!("${}::int8[]", parameters.len()), "number".to_owned());
+        for (index, column) in self.columns.iter().enumerate() {
+            parameters.push(column);
+            arrays += &format!(", ${}::text[]", parameters.len());
+            names += &format!(", c{index}");
+        }
+        format!("unnest({arrays}) AS {alias} ({names})")
+    }
+}
+
+fn get_text(value: &Value) -> Option<&[u8]> {
+    if let Value::Text(text) = value { Some(text) } else { None }
+}
+
+fn append_escaped_text(output: &mut Vec<u8>, mut text: &[u8]) {
+    while let Some(index) = text.iter().position(|byte| matches!(byte, b'\\' | b'\t' | b'\n' | b'\r')) {
+        output.extend_from_slice(&text[..index]);
+        output.extend(text[index].escape_ascii());
+        text = &text[index + 1..];
+    }
+    output.extend_from_slice(text);
+}
+
+#[derive(Default)]
+pub struct TableWrites {
+    pub table: Arc<Table>,
+    pub is_truncated: bool,
+    /// Keys with their ordinals or, without a key, rows with their numbers of copies.
+    deleted_rows: RowArrays,
+    deleted_count: u64,
+    /// Rows with unchanged values, each with the ordinal of the deleted key that has them. A last column marks them.
+    partial_rows: RowArrays,
+    /// The other inserted rows, in the text format of COPY.
+    copy_data: Vec<u8>,
+}
+
+impl TableWrites {
+    pub fn new(table: Arc<Table>) -> Self {
+        Self { table, ..Self::default() }
+    }
+
+    /// Returns the key's ordinal.
+    pub fn delete_key<'a>(&mut self, values: impl Iterator<Item = &'a [u8]>) -> Result<i64> {
+        self.deleted_count += 1;
+        let values = values.zip(self.table.iter_key_columns()).map(|(value, _)| Some(value));
+        self.deleted_rows.push_row(self.deleted_count as i64, values)?;
+        Ok(self.deleted_count as i64)
+    }
+
+    pub fn delete_copies(&mut self, row: &Row, copy_count: i64) -> Result<()> {
+        self.deleted_count += copy_count as u64;
+        self.deleted_rows.push_row(copy_count, row.iter().map(get_text))
+    }
+
+    pub fn insert_partial_row(&mut self, row: &Row, key_ordinal: i64) -> Result<()> {
+        let marks = Vec::from_iter(row.iter().map(|value| if *value == Value::Unchanged { b'u' } else { b't' }));
+        self.partial_rows.push_row(key_ordinal, row.iter().map(get_text).chain([Some(&marks[..])]))
+    }
+
+    pub fn insert_row(&mut self, row: &Row) -> Result<()> {
+        for (field_index, (index, column)) in self.table.iter_writable_columns().enumerate() {
+            if field_index > 0 {
+                self.copy_data.push(b'\t');
+            }
+            match &row[index] {
+                Value::Text(text) => append_escaped_text(&mut self.copy_data, text),
+                Value::Null => self.copy_data.extend_from_slice(br"\N"),
+                Value::Unchanged => {
+                    bail!(PermanentError(format!("a new row of {} lacks {}", self.table.name, column.name)))
+                }
+            }
+        }
+        self.copy_data.push(b'\n');
+        Ok(())
+    }
+
+    fn format_delete(&self, deleted_rows: &str) -> String {
+        let Table { name, columns, .. } = &*self.table;
+        let format_value = |index: usize, position: usize| format!("deleted.c{position}::{}", columns[index].type_name);
+        if self.table.has_key() {
+            let conditions = self.table.iter_key_columns().enumerate().map(|(position, (index, column))| {
+                let operator = column.key_operator.as_deref().unwrap_or_default();
+                format!("stored.{} {operator} {}", column.quoted_name, format_value(index, position))
+            });
+            let condition = Vec::from_iter(conditions).join(" AND ");
+            return format!("DELETE FROM ONLY {name} AS stored USING {deleted_rows} WHERE {condition}");
+        }
+        // Text tells 1.0 from 1.00, matches nulls, and exists for types without equality.
+        let stored = Vec::from_iter(columns.iter().map(|column| format!("stored.{}", column.quoted_name))).join(", ");
+        let deleted = Vec::from_iter((0..columns.len()).map(|index| format_value(index, index))).join(", ");
+        format!(
+            "DELETE FROM ONLY {name} WHERE ctid IN (SELECT row_id FROM (
+                SELECT stored.ctid AS row_id, deleted.number,
+                    row_number() OVER (PARTITION BY ROW({deleted})::text COLLATE \"C\") AS copy_number
+                FROM ONLY {name} AS stored JOIN {deleted_rows}
+                    ON ROW({stored})::text COLLATE \"C\" = ROW({deleted})::text COLLATE \"C\"
+            ) AS copies WHERE copy_number <= number)"
+        )
+    }
+
+    /// The count in the condition completes the DELETE before the first row is inserted. A full join is never a nested loop.
+    fn format_reinsert(&self, delete: &str, partial_rows: &str) -> String {
+        let (table, mark_index) = (&self.table, self.table.columns.len());
+        let (mut returned, mut values) = (String::new(), Vec::new());
+        for (index, column) in table.iter_writable_columns() {
+            returned += &format!(", stored.{} AS c{index}", column.quoted_name);
+            values.push(format!(
+                "CASE substr(partial.c{mark_index}, {index} + 1, 1) WHEN 'u' THEN removed.c{index} ELSE partial.c{index}::{} END",
+                column.type_name
+            ));
+        }
+        format!(
+            "WITH removed AS ({delete} RETURNING deleted.number{returned})
+            INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM {partial_rows} FULL JOIN removed USING (number)
+            WHERE coalesce(partial.number, 0) > 0 AND (SELECT count(*) FROM removed) = {}",
+            table.name,
+            table.format_writable_columns(),
+            values.join(", "),
+            self.partial_rows.numbers.len()
+        )
+    }
+
+    /// Also inserts the partial rows. Their deletes come last and apart, because a DELETE in a CTE locks row by row.
+    async fn delete_rows(&self, client: &Client) -> Result<u64> {
+        let mut parameters = Vec::new();
+        let delete = self.format_delete(&self.deleted_rows.bind_arrays("deleted", &mut parameters));
+        if self.partial_rows.numbers.is_empty() {
+            return Ok(client.execute(&delete, &parameters).await?);
+        }
+        let ordinals_parameter = parameters.len() + 1;
+        let is_origin = format!("deleted.number = ANY (${ordinals_parameter}::int8[])");
+        let partial_rows = self.partial_rows.bind_arrays("partial", &mut parameters);
+        let reinsert = self.format_reinsert(&format!("{delete} AND {is_origin}"), &partial_rows);
+        let row_count =
+            client.execute(&format!("{delete} AND NOT {is_origin}"), &parameters[..ordinals_parameter]).await?;
+        Ok(row_count + client.execute(&reinsert, &parameters).await?)
+    }
+
+    pub async fn execute_statements(self, client: &Client) -> Result<()> {
+        let name = &self.table.name;
+        if self.is_truncated {
+            // TRUNCATE refuses a table that a foreign key references, even as a replica.
+            let command = if self.table.is_referenced { "DELETE FROM" } else { "TRUNCATE" };
+            client.batch_execute(&format!("{command} ONLY {name}")).await?;
+        }
+        if self.deleted_count > 0 {
+            client
+                .batch_execute(if self.table.has_key() { KEYED_PLAN_SETTINGS } else { KEYLESS_PLAN_SETTINGS })
+                .await?;
+            ensure!(
+                self.delete_rows(client).await? == self.deleted_count,
+                PermanentError("the target lacks a row that the source has updated or deleted".to_owned())
+            );
+        }
+        if !self.copy_data.is_empty() {
+            let (data, mut sink) =
+                (Bytes::from(self.copy_data), pin!(client.copy_in(&self.table.format_copy_statement()).await?));
+            for chunk in data.chunks(COPY_MESSAGE_BYTES) {
+                sink.feed(data.slice_ref(chunk)).await?;
+            }
+            sink.finish().await?;
+        }
+        Ok(())
+    }
+}
