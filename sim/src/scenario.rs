@@ -31,6 +31,7 @@ pub enum PlantedFault {
     TakeValuesFromDeposedLeader,
     IgnorePredecessor,
     IgnoreRevocation,
+    OmitInstalledClaims,
     SkipIncrementRebase,
     OmitCachedRead,
     IgnoreLostChanges,

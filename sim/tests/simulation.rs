@@ -29,6 +29,7 @@ fn quick_seeds_keep_every_promise() {
         "increments",
         "confirmed provisional locks",
         "revoked provisional locks",
+        "installed claims",
         "sequence grants",
         "recovered locks",
         "positions without a read index",
@@ -188,6 +189,11 @@ fn committing_with_an_unvalidated_cached_read_is_caught() {
 #[test]
 fn inserting_under_a_revoked_reservation_is_caught() {
     assert_fault_is_caught(PlantedFault::IgnoreRevocation, "duplicate key");
+}
+
+#[test]
+fn omitting_the_locks_of_open_claims_is_caught() {
+    assert_fault_is_caught(PlantedFault::OmitInstalledClaims, "duplicate key");
 }
 
 #[test]

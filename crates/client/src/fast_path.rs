@@ -27,6 +27,7 @@ pub(crate) enum FastPath {
     ReservationRevocation,
     ReservedIncrementCommit,
     ReservedInsertCommit,
+    ReservedInsertStatement,
     StatementValidation,
 }
 
@@ -51,6 +52,7 @@ const LABELS: &[&str] = &[
     "reservation_revocation",
     "reserved_increment_commit",
     "reserved_insert_commit",
+    "reserved_insert_statement",
     "statement_validation",
 ];
 

@@ -189,6 +189,14 @@ impl Server {
             PageRequest::ReserveKeys(request, responder) => {
                 responder.send(self.update_locks(|locks| locks.reserve_keys(&request)))
             }
+            PageRequest::RecallReservation(request, responder) => {
+                self.update_locks(|locks| locks.recall_reservation(request.holder));
+                responder.send(Ok(()));
+            }
+            PageRequest::InstallClaims(request, responder) => {
+                self.update_locks(|locks| locks.install_claims(&request));
+                responder.send(Ok(()));
+            }
             PageRequest::Release(request, responder) => {
                 self.update_locks(|locks| locks.release_locks(&request));
                 responder.send(Ok(()));
@@ -364,6 +372,8 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::RecoverLocks(_, responder) => responder.send(Err(error)),
         PageRequest::Release(_, responder)
         | PageRequest::EndTransactions(_, responder)
+        | PageRequest::RecallReservation(_, responder)
+        | PageRequest::InstallClaims(_, responder)
         | PageRequest::ReleaseLockEarly(_, responder)
         | PageRequest::PurgeLayers(_, responder)
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),

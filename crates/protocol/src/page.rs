@@ -36,6 +36,8 @@ define_service! {
         LocateVersions -> Vec<Option<VersionLocation>>,
         RecoverLocks -> RecoveredLocks,
         EndTransactions -> (),
+        RecallReservation -> (),
+        InstallClaims -> (),
     }
 }
 
@@ -259,8 +261,15 @@ pub struct LockReply {
     /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
     /// it may reach a client before a commit that names the predecessor has succeeded.
     pub predecessor: Option<TransactionId>,
-    /// The indexes of the reserved targets, ascending, each with a holder that may write it despite the lock.
-    pub reservations: Vec<(u32, TransactionId)>,
+    /// The indexes of the reserved targets, ascending, each with a reservation under which it may be written despite the lock.
+    pub reservations: Vec<(u32, Reservation)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub holder: TransactionId,
+    /// Open transactions may rely on it, so it ends through [`RecallReservation`] and not by another client's abort record.
+    pub is_blocking: bool,
 }
 
 /// Makes every later grant of an absent key in `range` name `transaction`, until that is aborted. Fails with
@@ -271,6 +280,23 @@ pub struct ReserveKeys {
     pub table: TableId,
     pub range: KeyRange,
     pub shards: ShardSet,
+    /// See [`Reservation::is_blocking`].
+    pub is_blocking: bool,
+}
+
+/// Reports a [`LockConflict`] to the client of `holder`, if that still has a blocking reservation. Does not wait for its end.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecallReservation {
+    pub holder: TransactionId,
+}
+
+/// Gives `transactions` the locks on the keys that they have inserted under the reservation of `holder`. Other transactions lose
+/// their locks on those keys. Does nothing once the reservation has ended, or in a shard whose epoch is not in `epochs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstallClaims {
+    pub holder: TransactionId,
+    pub epochs: ShardEpochs,
+    pub transactions: Vec<HeldLocks>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

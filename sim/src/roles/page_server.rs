@@ -171,6 +171,17 @@ impl PageServer {
                 responder.send(Ok(()));
             }
             PageRequest::ReserveKeys(request, responder) => responder.send(self.locks.reserve_keys(&request)),
+            PageRequest::RecallReservation(request, responder) => {
+                self.locks.recall_reservation(request.holder);
+                responder.send(Ok(()));
+            }
+            PageRequest::InstallClaims(request, responder) => {
+                if self.host.world.planted_fault != Some(PlantedFault::OmitInstalledClaims) {
+                    self.locks.install_claims(&request);
+                }
+                self.host.world.model.borrow_mut().count_event("installed claims");
+                responder.send(Ok(()));
+            }
             PageRequest::GetChanges(request, responder) => {
                 let model = self.host.world.model.borrow();
                 let keys = self.replica.accounts.range(request.range.start..request.range.end).map(|(key, _)| key);

@@ -47,6 +47,8 @@ struct RequestHistory {
     requests: VecDeque<ProvisionalRequest>,
     min_number: u32,
     max_number: u32,
+    /// Only a blocking reservation waits for this.
+    has_conflict: Option<Arc<Notify>>,
 }
 
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl ConflictResolver {
     fn resolve_conflict(&self, conflict: LockConflict) -> Resolution {
         let Some(history) = self.histories.lock().get(&conflict.holder).cloned() else { return Resolution::Confirmed };
         let history = history.lock();
+        history.has_conflict.iter().for_each(|notification| notification.notify_one());
         let mut requests =
             history.requests.iter().filter(|request| request.key_hashes.contains(&conflict.key_hash)).peekable();
         if requests.peek().is_none() || !requests.all(|request| request.try_revoke_key(conflict.key_hash)) {
@@ -121,6 +124,12 @@ pub(crate) struct ProvisionalRequests {
 }
 
 impl ProvisionalRequests {
+    /// Returns once an owner reports a conflict with the transaction.
+    pub async fn wait_for_conflict(&self) {
+        let has_conflict = self.history.lock().has_conflict.get_or_insert_default().clone();
+        has_conflict.notified().await;
+    }
+
     /// Must precede each attempt of `request`. Returns its wait mode, or `None` if it has no slots.
     pub fn add_request(&self, request: &LockRequest) -> Option<LockWait> {
         let range = request.slot_range.as_ref()?;

@@ -7,21 +7,26 @@
 //! **Invariant.** A value can be claimed only while no key that starts with it exists or is locked as absent. The keys that
 //! exist or are locked at the reservation are excluded. A later lock on an absent key either excludes its value, in this
 //! client, or revokes the reservation by logging its abort. So a paused client blocks nobody.
+//!
+//! If transaction blocks insert into the range, the reservation is *blocking* instead: see [`super::open_claims`].
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use waterline_protocol::page::{ReserveKeys, ReservedKeys};
+use waterline_protocol::page::{RecallReservation, Reservation, ReserveKeys, ReservedKeys};
 use waterline_types::key::decode_first_int;
 use waterline_types::record::SequenceRange;
 use waterline_types::{
-    Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, Record, Result, SHARD_COUNT, ShardId, ShardSet, SortOrder, TableId,
-    TransactionId, error,
+    Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, Record, Result, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder,
+    TableId, TransactionId, error,
 };
 
+use super::open_claims::OpenClaims;
 use super::{Client, RangeScan, Slot, Target};
 use crate::ScanOptions;
 use crate::request::ScanSpec;
@@ -55,6 +60,8 @@ struct TableReservation {
     states: Vec<ValueState>,
     /// The position at which the existing keys were excluded.
     lsn: Lsn,
+    /// Present if the reservation is, or will be, blocking.
+    open_claims: Option<Arc<OpenClaims>>,
 }
 
 struct AllocatedRange {
@@ -79,13 +86,15 @@ impl Claim {
 
 pub(crate) struct Reservations {
     is_enabled: bool,
+    /// Without lock recovery, a planned move of a shard would fail the open claims.
+    may_block: bool,
     /// Newest first.
     ranges: Mutex<VecDeque<AllocatedRange>>,
 }
 
 impl Reservations {
-    pub fn new(is_enabled: bool) -> Self {
-        Self { is_enabled, ranges: Mutex::default() }
+    pub fn new(is_enabled: bool, may_block: bool) -> Self {
+        Self { is_enabled, may_block, ranges: Mutex::default() }
     }
 
     /// Records consecutive values that the log has allocated to this client.
@@ -144,8 +153,30 @@ impl Reservations {
 }
 
 impl Client {
-    /// Claims the first value of `key`, if it is reserved and free. Reserves its range in the background if that is due.
+    /// Claims the first value of `key` for a commit that follows at once.
     pub(crate) fn try_claim_key(&self, table: TableId, key: &[u8]) -> Option<Claim> {
+        self.try_claim_value(None, table, key).map(|(claim, _)| claim)
+    }
+
+    /// Claims the first value of `key` for a transaction of `session` that stays open.
+    pub(crate) fn try_claim_key_until_commit(
+        &self,
+        session: SessionId,
+        table: TableId,
+        key: &[u8],
+    ) -> Option<(Claim, Arc<OpenClaims>)> {
+        let (claim, open_claims) =
+            self.0.reservations.may_block.then(|| self.try_claim_value(Some(session), table, key))??;
+        Some((claim, open_claims?))
+    }
+
+    /// Claims the first value of `key`, if it is reserved and free. Reserves its range in the background if that is due.
+    fn try_claim_value(
+        &self,
+        open_session: Option<SessionId>,
+        table: TableId,
+        key: &[u8],
+    ) -> Option<(Claim, Option<Arc<OpenClaims>>)> {
         let value = decode_first_int(key)?;
         let mut ranges = self.0.reservations.ranges.lock();
         let AllocatedRange { values, tables } = ranges.iter_mut().find(|range| range.values.contains(&value))?;
@@ -155,50 +186,94 @@ impl Client {
         });
         let reservation = &mut tables[index].1;
         reservation.insert_count = reservation.insert_count.saturating_add(1);
+        if reservation.holder.is_none() && open_session.is_some() {
+            reservation.open_claims.get_or_insert_default();
+        }
         if reservation.insert_count == MIN_INSERT_COUNT {
             let mut slot = self.0.session.acquire_slot(0);
             let holder = self.0.session.begin_transaction(&mut slot);
             reservation.holder = Some(holder);
             reservation.states = vec![ValueState::Free; (values.end - values.start) as usize];
-            self.0.runtime.spawn(self.clone().hold_reservation(slot, holder, table, values.clone()));
+            let open_claims = reservation.open_claims.clone();
+            self.0.runtime.spawn(self.clone().hold_reservation(slot, holder, table, values.clone(), open_claims));
         }
+        // DDL may have attached files to the table, which fails the commit.
+        let is_current = |session| {
+            reservation.holder.map(|id| id.session) == Some(session)
+                && self.0.router.get_schema_lsn() <= reservation.lsn
+        };
+        let open_claims = match open_session {
+            Some(session) => Some(reservation.open_claims.clone().filter(|_| is_current(session))?),
+            None => None,
+        };
         let shard = ShardId::for_key(key);
         let epoch =
             *reservation.epochs.get(shard.to_index()).filter(|&&epoch| epoch == self.0.router.get_epoch(shard))?;
         let state = &mut reservation.states[(value - values.start) as usize];
         (*state == ValueState::Free).then(|| *state = ValueState::Claimed)?;
-        Some(Claim {
+        let claim = Claim {
             holder: reservation.holder?,
             shard_epoch: (shard, epoch),
             reservation_lsn: reservation.lsn,
             table,
             value,
-        })
+        };
+        Some((claim, open_claims))
     }
 
-    async fn hold_reservation(self, slot: Slot, holder: TransactionId, table: TableId, values: Range<i64>) {
+    async fn hold_reservation(
+        self,
+        slot: Slot,
+        holder: TransactionId,
+        table: TableId,
+        values: Range<i64>,
+        open_claims: Option<Arc<OpenClaims>>,
+    ) {
         let acquire_and_hold = async {
-            match self.acquire_reservation(holder, table, values).await {
+            match self.acquire_reservation(holder, table, values, open_claims.is_some()).await {
                 Ok(()) => std::future::pending().await,
                 Err(error) => tracing::debug!(%error, %table, "cannot reserve keys"),
             }
         };
-        let _ = tokio::time::timeout(CLAIM_PERIOD, acquire_and_hold).await;
+        let conflicts = open_claims.as_ref().map(|_| self.0.router.conflict_resolver.register_transaction(holder));
+        tokio::select! {
+            biased;
+            Some(()) = OptionFuture::from(conflicts.as_ref().map(|conflicts| conflicts.wait_for_conflict())) => {}
+            _ = tokio::time::timeout(CLAIM_PERIOD, acquire_and_hold) => {}
+        }
         self.0.reservations.stop_claims(holder);
-        tokio::time::sleep(COMMIT_PERIOD).await;
+        match &open_claims {
+            Some(open_claims) => self.end_open_claims(holder, open_claims).await,
+            None => tokio::time::sleep(COMMIT_PERIOD).await,
+        }
         while self.revoke_reservation(holder).await.is_err_and(|error| error.kind == ErrorKind::Unavailable) {}
+        if open_claims.is_some() {
+            // The transaction that has recalled the reservation must find its end before the range is reserved again.
+            tokio::time::sleep(COMMIT_PERIOD).await;
+        }
         self.0.reservations.update_reservation(holder, |reservation, _| *reservation = TableReservation::default());
         self.0.session.release_slot(slot);
     }
 
-    async fn acquire_reservation(&self, holder: TransactionId, table: TableId, values: Range<i64>) -> Result<()> {
+    async fn acquire_reservation(
+        &self,
+        holder: TransactionId,
+        table: TableId,
+        values: Range<i64>,
+        is_blocking: bool,
+    ) -> Result<()> {
         let [start, end] =
             [values.start, values.end].map(|value| KeyBuilder::new().push_int(value, SortOrder::ASCENDING).to_bytes());
         let range = KeyRange { start, end };
         let mut epochs = vec![Epoch::default(); SHARD_COUNT];
         let mut used_keys: Vec<Bytes> = Vec::new();
-        let build_request =
-            |shards: &ShardSet| ReserveKeys { transaction: holder, table, range: range.clone(), shards: *shards };
+        let build_request = |shards: &ShardSet| ReserveKeys {
+            transaction: holder,
+            table,
+            range: range.clone(),
+            shards: *shards,
+            is_blocking,
+        };
         let accept_reply = |_: &ShardSet, reply: ReservedKeys| {
             reply.epochs.iter().for_each(|&(shard, epoch)| epochs[shard.to_index()] = epoch);
             used_keys.extend(reply.locked_keys);
@@ -222,8 +297,21 @@ impl Client {
         Ok(())
     }
 
+    /// Revokes `reservation`, or asks its client to end it. The owner of `shard` has named it.
+    pub(crate) async fn end_reservation(
+        &self,
+        Reservation { holder, is_blocking }: Reservation,
+        shard: ShardId,
+    ) -> Result<()> {
+        if !is_blocking {
+            return self.revoke_reservation(holder).await;
+        }
+        let build_request = |_: &ShardSet| RecallReservation { holder };
+        self.0.router.call_shards(ShardSet::from_iter([shard]), Target::LockOwner, build_request, |_, ()| Ok(())).await
+    }
+
     /// Returns once the log accepts no more commits under the reservation of `holder`, which may be another client's.
-    pub(crate) async fn revoke_reservation(&self, holder: TransactionId) -> Result<()> {
+    async fn revoke_reservation(&self, holder: TransactionId) -> Result<()> {
         let reason = error!(SerializationFailure, "the reservation has ended");
         match self.0.log.submit(Record::Abort { transaction: holder, reason }).await {
             Err(error) if error.is_retryable() => Err(error),

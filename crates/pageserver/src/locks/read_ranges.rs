@@ -74,6 +74,7 @@ impl<T> LockTable<T> {
                 None => self.list_writers(self.transactions.keys(), request, *table, range),
             };
             is_granted &= writers.is_empty();
+            writers.iter().for_each(|&writer| self.recall_reservation(writer));
             match self.range_locks.get_mut(table).into_iter().flatten().find(|lock| is_same_request(lock)) {
                 Some(lock) if lock.is_deadlock_victim => {
                     lock.awaited_writers.clear();
@@ -108,7 +109,7 @@ impl<T> LockTable<T> {
         locks.filter(|lock| lock.overlaps_range(range, &request.shards)).map(|lock| lock.transaction)
     }
 
-    /// Returns the `candidates` that hold write locks in `range` and are not exempt from `request`.
+    /// Returns the `candidates` that hold write locks in `range`, or a blocking reservation in `table`, and are not exempt from `request`.
     fn list_writers<'a>(
         &self,
         candidates: impl Iterator<Item = &'a TransactionId>,
@@ -125,6 +126,7 @@ impl<T> LockTable<T> {
         let range_writers: Vec<_> = self.iter_range_writers(request, table, range).collect();
         let is_writer = |id: &TransactionId| {
             range_writers.contains(id)
+                || self.find_blocked_table(*id) == Some(table)
                 || self.transactions.get(id).is_some_and(|transaction| transaction.rows.iter().any(is_row_conflict))
         };
         candidates.copied().filter(|id| !is_exempt(request, *id) && is_writer(id)).collect()

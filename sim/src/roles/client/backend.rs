@@ -90,7 +90,7 @@ impl<'a> Backend<'a> {
         self.transaction.get_storage_mut().uses_intents = false;
         if !is_hot_row && world.draw_chance(0.3) {
             let row = self.create_row();
-            run_sale(world, &mut self.transaction, self.free_ids, row).await?;
+            run_sale(world, self.client, &mut self.transaction, self.free_ids, row).await?;
             world.model.borrow_mut().register_commit(&self.attempt);
             return self.transaction.commit(Lsn::MAX).await;
         }

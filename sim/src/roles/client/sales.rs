@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use waterline_client::{LockMode, Transaction, WaitPolicy};
+use waterline_client::{Client, LockMode, Transaction, WaitPolicy};
 use waterline_types::increment::ColumnChange;
 use waterline_types::record::SequenceDefinition;
 use waterline_types::{ColumnMask, Record, Result, RowBuilder, SequenceId, Value};
 
+use super::block::BlockStatement;
 use super::gateway::SimulatedGateway;
 use crate::model::{TABLE, decode_counter, encode_key};
 use crate::world::World;
@@ -25,6 +26,7 @@ pub type FreeIds = RefCell<Range<u64>>;
 /// Begins a transaction and runs it up to its commit.
 pub async fn run_sale(
     world: &World,
+    client: &Client,
     transaction: &mut Transaction<SimulatedGateway>,
     free_ids: &FreeIds,
     row: Bytes,
@@ -34,7 +36,8 @@ pub async fn run_sale(
         let key = if world.draw_chance(0.8) { counter_key.clone() } else { encode_key(COUNTER_KEYS.start) };
         transaction.get_storage_mut().channel.prefetch_for_increment(TABLE, &key).await?;
     }
-    if world.draw_chance(0.8) {
+    let statement = world.draw_chance(0.3).then(|| BlockStatement::begin(client, transaction));
+    if statement.is_none() && world.draw_chance(0.8) {
         transaction.begin_speculation();
     }
     let id = match world.draw_chance(0.1) {
@@ -43,6 +46,10 @@ pub async fn run_sale(
     };
     world.model.borrow_mut().newest_sale_id = id + world.draw_number(0..3);
     transaction.insert(TABLE, encode_key(id), row, 0).await?;
+    if let Some(statement) = statement {
+        statement.end(world, transaction).await?;
+        tokio::time::sleep(Duration::from_millis(world.draw_number(0..200))).await;
+    }
     increment_counter(world, transaction, &counter_key).await
 }
 
