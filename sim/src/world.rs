@@ -80,6 +80,8 @@ pub struct World {
     pub long_transactions: RefCell<Vec<(u64, Duration)>>,
     /// Like `long_transactions`, but by the client that is to start them at once.
     pub directed_transactions: RefCell<BTreeMap<NodeName, Vec<(u64, Duration)>>>,
+    /// Set while a scenario requires commits within a timeout that a stalled sync exceeds.
+    pub are_sync_stalls_suspended: Cell<bool>,
 }
 
 impl World {
@@ -104,6 +106,7 @@ impl World {
             planted_fault,
             long_transactions: RefCell::default(),
             directed_transactions: RefCell::default(),
+            are_sync_stalls_suspended: Cell::new(false),
         })
     }
 

@@ -25,6 +25,7 @@ impl Cluster {
         let victim = self.choose_victim("pageserver");
         let is_balanced = |cluster: &Self| cluster.count_owned_shards(&victim) == 128;
         let count_commits = || world.model.borrow().get_event_count("commits of long transactions");
+        world.are_sync_stalls_suspended.set(true);
         self.start_machines("");
         self.operator.sleep_ms(STARTUP_MS).await;
         self.wait_until("balanced shards", RETURN_TIMEOUT_MS, is_balanced).await;
@@ -58,6 +59,7 @@ impl Cluster {
         world.network.borrow_mut().cut_links.clear();
         self.operator.sleep_ms(HOLD_MS - FAILOVER_MS).await;
         assert_eq!(count_commits(), 6, "expected the commits of two holders, and of the contender of the late one");
+        world.are_sync_stalls_suspended.set(false);
     }
 
     /// Each client updates its account and commits after `duration_ms`.

@@ -144,7 +144,7 @@ fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
     process.host.spawn_task(async move {
         let is_stalled =
             !matches!(host.world.scenario, Scenario::HotRow | Scenario::DegradedLinks) && host.world.draw_chance(0.002);
-        let max_sync_ms = if is_stalled { 1500 } else { max_sync_ms };
+        let max_sync_ms = if is_stalled && !host.world.are_sync_stalls_suspended.get() { 1500 } else { max_sync_ms };
         host.sleep_ms(host.world.draw_number(0..max_sync_ms + 1)).await;
         shared_process.borrow_mut().finish_sync(write_count);
         process_output(&shared_process, max_sync_ms.min(50));
