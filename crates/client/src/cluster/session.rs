@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use waterline_protocol::LogClient;
-use waterline_protocol::log::{HEARTBEAT_INTERVAL, SessionHeartbeat};
+use waterline_protocol::log::{HEARTBEAT_INTERVAL, ReadPosition, SessionHeartbeat};
 use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId};
 
@@ -20,6 +20,10 @@ pub(crate) struct Session {
     backup_heartbeat: BackupHeartbeat<SessionHeartbeat>,
     name: String,
     id: AtomicU64,
+    /// The newest session that is known to be fenced, or 0.
+    fenced_id: AtomicU64,
+    /// A session, and the last position at which `confirm_session` has found out whether it is open.
+    confirmation: Mutex<(SessionId, ReadPosition)>,
     /// Held while a fenced session is replaced.
     replacement_lock: tokio::sync::Mutex<()>,
     slots: Mutex<SlotPool>,
@@ -60,6 +64,8 @@ impl Session {
             backup_heartbeat,
             name: name.into(),
             id: AtomicU64::new(0),
+            fenced_id: AtomicU64::new(0),
+            confirmation: Mutex::default(),
             replacement_lock: Default::default(),
             slots: Mutex::default(),
             lock_registry,
@@ -76,6 +82,33 @@ impl Session {
 
     pub fn get_id(&self) -> SessionId {
         SessionId(self.id.load(Ordering::Relaxed))
+    }
+
+    /// Returns false if `id` was fenced at or below any read position that this client has received.
+    pub fn is_open(&self, id: SessionId) -> bool {
+        id == self.get_id() && id.0 > self.fenced_id.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether `is_open` reflects `position`.
+    pub fn is_confirmed(&self, position: &ReadPosition) -> bool {
+        let (id, confirmed_position) = *self.confirmation.lock();
+        (id, confirmed_position.open_sessions) == (self.get_id(), position.open_sessions)
+    }
+
+    /// Must precede each use of a read position. Asks the log only if some session has begun or ended.
+    pub async fn confirm_session(&self, position: &ReadPosition) -> Result<()> {
+        let id = self.get_id();
+        if position.lsn.0 < id.0 || self.is_confirmed(position) {
+            return Ok(());
+        }
+        match self.log.call_leader(&SessionHeartbeat(id)).await {
+            Err(error) if error.kind == ErrorKind::SessionFenced => {
+                _ = self.fenced_id.fetch_max(id.0, Ordering::Relaxed)
+            }
+            result => _ = result?,
+        }
+        *self.confirmation.lock() = (id, *position);
+        Ok(())
     }
 
     pub fn acquire_slot(&self, pid: i32) -> Slot {
