@@ -39,6 +39,10 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "A node is slow or unreachable from others. `waterline status` names the links." }
+      - alert: WaterlineInvalidatedSlot
+        expr: max(waterline_log_invalidated_slots) > 0
+        labels: { severity: critical }
+        annotations: { summary: "A replication slot is invalidated, so its consumer gets no changes. See pg_replication_slots." }
       - alert: WaterlineMemoryBudget
         expr: >
           process_anonymous_memory_bytes > waterline_node_memory_budget_bytes

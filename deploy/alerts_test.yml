@@ -25,6 +25,7 @@ tests:
       - { series: 'waterline_node_leader{instance="a"}', values: 0x10 }
       - { series: 'waterline_node_problem{instance="a"}', values: 1x10 }
       - { series: 'waterline_log_degraded_links{instance="a"}', values: 1x10 }
+      - { series: 'waterline_log_invalidated_slots{instance="a"}', values: 1x10 }
       - { series: 'waterline_node_disk_used_bytes{instance="a"}', values: 50x10 }
       - { series: 'waterline_node_disk_budget_bytes{instance="a"}', values: 100x10 }
       - { series: 'waterline_log_commit_seconds{instance="a", quantile="0.99"}', values: 1x10 }
@@ -37,4 +38,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{ labels: "{}", value: 9 }]
+        exp_samples: [{ labels: "{}", value: 10 }]

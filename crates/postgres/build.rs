@@ -5,6 +5,7 @@ use std::process::Command;
 const SOURCE_FILES: &[&str] = &[
     "src/session/pool/port.c",
     "src/access/sequence/copy_state.c",
+    "src/hooks/replication/port.c",
     "src/session/port.c",
     "src/transaction/block_locks/proxy.c",
 ];

@@ -210,7 +210,7 @@ def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
         "UPDATE pg_attribute SET atttypmod = 24 WHERE attname = 'fee'",
         "CREATE EXTENSION amcheck",
         "CREATE EXTENSION autoinc",
-        "CREATE PUBLICATION everything FOR ALL TABLES",
+        "CREATE SUBSCRIPTION copy CONNECTION '' PUBLICATION everything WITH (connect = false)",
         "CREATE TABLE on_one_node (id int) USING local_heap",
         "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE_PROVIDER libc LOCALE 'C'",
     ],

@@ -47,6 +47,8 @@ enum Command {
     BenchReports(Forwarded),
     /// Queue many clients on one row beside a load; see `cargo xtask bench-hot-row --help`
     BenchHotRow(Forwarded),
+    /// Measure the change feed's lag and rate; see `cargo xtask bench-feed --help`
+    BenchFeed(Forwarded),
     /// Measure what clients see during one named fault; see `cargo xtask bench-failover --help`
     BenchFailover(Forwarded),
     /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
@@ -126,6 +128,9 @@ fn main() -> Result<()> {
         }
         Command::BenchReports(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.reports", &forwarded.arguments)
+        }
+        Command::BenchFeed(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.change_feed", &forwarded.arguments)
         }
         Command::BenchHotRow(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.hot_row", &forwarded.arguments)

@@ -12,6 +12,8 @@ use crate::notifications::Subscription;
 
 /// The first parameter of every startup packet that the gateway sends: a [`BackendRequest`] in postcard and Base64.
 pub const REQUEST_PARAMETER: &str = "waterline.request";
+/// The gateway passes a command of the replication protocol as a SET statement of this parameter.
+pub const REPLICATION_COMMAND_PARAMETER: &str = "waterline.replication_command";
 /// The type of the protocol message that holds a [`LoginCatalog`].
 pub const LOGIN_CATALOG_TAG: u8 = b'w';
 /// In the node's directory, which is the parent of PostgreSQL's working directory.

@@ -76,6 +76,7 @@ impl<S: IntentStorage> CommitAssembler<S> {
             | Record::FinishPurge(_)
             | Record::BeginTimeline(_)
             | Record::FileBlock(_)
+            | Record::ChangeSlot(_)
             | Record::RaiseClusterVersion(_) => {}
         }
         Ok(None)

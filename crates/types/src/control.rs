@@ -14,6 +14,7 @@ use crate::job::BulkState;
 use crate::record::{
     CatalogChange, Lease, LeaseHolder, SequenceDefinition, SequenceRange, SequenceState, SingletonRole, Watermark,
 };
+use crate::replication_slot::{ReplicationSlots, SlotChange};
 use crate::schema::IndexCoverage;
 pub use crate::session::{FencedSessions, Session, SlotOutcome};
 use crate::versions::{check_readable_version, deserialize_since};
@@ -80,6 +81,8 @@ pub struct ControlState {
     pub fenced_sessions: FencedSessions,
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub bulk: BulkState,
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub replication_slots: ReplicationSlots,
 }
 
 /// Which process serves what.
@@ -168,6 +171,7 @@ impl ControlState {
             }
             Record::SetLease { holder, lease } => self.validate_renewal(holder, lease),
             Record::ChangeLease(change) => self.check_lease_change(change).into(),
+            Record::ChangeSlot(change) => self.check_slot_change(change).into(),
             Record::AssignClusterId(_) if self.cluster.is_some() => ValidationOutcome::Reply(Ok(self.lsn)),
             Record::FenceCluster(message) if *message == self.fence_message => ValidationOutcome::Reply(Ok(self.lsn)),
             Record::FinishPurge(lsn) if !self.purge_requests.contains_key(lsn) => {
@@ -431,6 +435,7 @@ impl ControlState {
                 self.bulk.transfers.retain(|transaction, _| transaction.session != *session);
                 self.leases.retain(|holder, _| holder.get_session() != Some(*session));
                 self.lease_versions.remove(&Some(*session));
+                self.replication_slots.release_slots(|owner| owner.session == *session);
             }
             Record::AssignShards(assignments) => {
                 self.layout.lsn = lsn;
@@ -467,6 +472,8 @@ impl ControlState {
             Record::BeginTimeline(timeline) => {
                 self.cluster.iter_mut().for_each(|cluster| cluster.timeline_starts.push((lsn, *timeline)));
                 self.fence_message = Some(UNCHECKED_TIMELINE_MESSAGE.to_owned());
+                // A consumer may have received commits that are now lost.
+                self.replication_slots.apply_change(&SlotChange::InvalidateThrough(lsn));
             }
             Record::RaiseClusterVersion(version) => self.version = *version,
             Record::FenceCluster(message) => self.fence_message.clone_from(message),
@@ -477,6 +484,7 @@ impl ControlState {
             }
             Record::SetLease { holder, lease } => drop(self.leases.insert(holder.clone(), *lease)),
             Record::ChangeLease(change) => self.apply_lease_change(change),
+            Record::ChangeSlot(change) => self.replication_slots.apply_change(change),
             Record::ReleaseLease(holder) => drop(self.leases.remove(holder)),
             Record::RaiseRetentionFloor { floor, now_unix_ms } => {
                 self.leases.retain(|_, lease| lease.expiry_unix_ms.is_none_or(|expiry| expiry > *now_unix_ms));

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::job::{FileBlock, JobChange};
+use crate::replication_slot::SlotChange;
 use crate::versions::deserialize_since;
 use crate::{
     ClusterId, ClusterVersion, Epoch, Error, LeaseChange, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId,
@@ -82,6 +84,7 @@ pub enum Record {
     /// Finalizes an upgrade. The records that follow it, also in its own batch, are encoded in this version.
     RaiseClusterVersion(ClusterVersion),
     FileBlock(FileBlock),
+    ChangeSlot(SlotChange),
 }
 
 impl Record {
@@ -90,6 +93,7 @@ impl Record {
         match self {
             Self::Commit(commit) if commit.get_job_change().is_some() => 4,
             Self::Commit(commit) => commit.get_required_version(),
+            Self::Intent(intent) if !intent.changes.is_empty() => 4,
             Self::Intent(_)
             | Self::Abort { .. }
             | Self::OpenSession { .. }
@@ -110,7 +114,7 @@ impl Record {
             | Self::RequestPurge(_)
             | Self::FinishPurge(_)
             | Self::BeginTimeline(_) => 3,
-            Self::RaiseClusterVersion(_) | Self::FileBlock(_) => 4,
+            Self::RaiseClusterVersion(_) | Self::FileBlock(_) | Self::ChangeSlot(_) => 4,
         }
     }
 
@@ -160,6 +164,8 @@ pub struct Commit {
 pub enum Attachment {
     /// The fields of PostgreSQL's `NotificationResponse`, for the listeners in one database.
     Notification { database_oid: u32, sender_pid: i32, channel: String, payload: String },
+    /// The whole [change list](crate::change) of a commit without intents.
+    Changes(Bytes),
 }
 
 impl Attachment {
@@ -167,6 +173,7 @@ impl Attachment {
     pub fn get_memory_size(&self) -> usize {
         match self {
             Self::Notification { channel, payload, .. } => size_of::<Self>() + channel.len() + payload.len(),
+            Self::Changes(block) => size_of::<Self>() + block.len(),
         }
     }
 }
@@ -174,7 +181,7 @@ impl Attachment {
 impl Commit {
     fn get_required_version(&self) -> u32 {
         let get_version = |attachment: &Attachment| match attachment {
-            Attachment::Notification { .. } => 4,
+            Attachment::Notification { .. } | Attachment::Changes(_) => 4,
         };
         self.attachments.iter().map(get_version).max().unwrap_or(3)
     }
@@ -197,6 +204,15 @@ pub struct Intent {
     /// Consecutive from 0.
     pub index: u32,
     pub writes: WriteBatch,
+    /// A block of the transaction's [change list](crate::change). A feed that is filtered by shard omits it.
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub changes: Bytes,
+}
+
+impl Intent {
+    pub fn new(transaction: TransactionId, index: u32, writes: WriteBatch) -> Self {
+        Self { transaction, index, writes, changes: Bytes::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

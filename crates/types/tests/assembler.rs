@@ -49,7 +49,7 @@ fn build_log(steps: &[(usize, u8)]) -> (Vec<(Lsn, Record)>, Commits) {
                 let key = lsn.0.to_be_bytes();
                 let writes = WriteBatch::from_iter([Write::new(TableId(1), &key, Replaced::Nothing, None)]);
                 slots[slot].1.push(writes.clone());
-                Record::Intent(Intent { transaction, index: intent_count, writes })
+                Record::Intent(Intent::new(transaction, intent_count, writes))
             }
         };
         log.push((lsn, record));

@@ -16,7 +16,6 @@ CALLS_QUERY = """SELECT proname, format('SELECT %s(%s)', proname, (
 # These describe the node's own state, compute with their arguments, or fail on any primary.
 UNCHANGED_FUNCTIONS = {
     "pg_available_wal_summaries",
-    "pg_get_replication_slots",
     "pg_get_wal_replay_pause_state",
     "pg_get_wal_resource_managers",
     "pg_get_wal_summarizer_state",
@@ -34,6 +33,18 @@ UNCHANGED_FUNCTIONS = {
     "pg_wal_summary_contents",
     "pg_walfile_name",
     "pg_walfile_name_offset",
+}
+# These act on the cluster's change feed instead.
+REPLACED_FUNCTIONS = {
+    "pg_current_wal_flush_lsn",
+    "pg_current_wal_insert_lsn",
+    "pg_current_wal_lsn",
+    "pg_drop_replication_slot",
+    "pg_get_replication_slots",
+    "pg_logical_emit_message",
+    "pg_logical_slot_get_binary_changes",
+    "pg_logical_slot_peek_binary_changes",
+    "pg_replication_slot_advance",
 }
 
 
@@ -55,7 +66,7 @@ def test_every_wal_function_is_refused_or_listed(shared_cluster: Cluster) -> Non
         calls = connection.execute(CALLS_QUERY).fetchall()
         assert {
             name for name, sql in calls if run_statement(connection, sql).sqlstate != "0A000"
-        } == UNCHANGED_FUNCTIONS
+        } == UNCHANGED_FUNCTIONS | REPLACED_FUNCTIONS
 
 
 @pytest.mark.parametrize(

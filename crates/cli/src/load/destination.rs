@@ -9,6 +9,7 @@ use waterline_compute::psql::find_running_node;
 use waterline_metadata::verify::{format_table_name, has_table_name};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::analytics::collect_partitions;
+use waterline_types::change::{Change, DescriptionId};
 use waterline_types::{ControlState, Lsn, TableDescriptor, TableId};
 
 /// A task sees only its own rows, and holds no lock until the load commits, so no trigger can run in it.
@@ -69,6 +70,22 @@ pub fn find_table<'a>(control: &'a ControlState, name: &str) -> Result<(&'a Arc<
 
 async fn run_query(config: &ClusterConfig, database: &str, query: &str) -> Result<String> {
     find_running_node(config).await?.0.run_query(database, query).await?.map_err(anyhow::Error::msg)
+}
+
+/// Returns the change that tells the change feed of the load, for each of `row_tables` that is published.
+pub async fn list_changes(
+    config: &ClusterConfig,
+    database: &str,
+    row_tables: &[TableId],
+) -> Result<Vec<Change<'static>>> {
+    let query = format!(
+        "SELECT to_json(ARRAY(SELECT json_build_array(relfilenode::bigint, waterline.describe_published_table(oid))
+             FROM pg_class WHERE relfilenode = ANY (ARRAY{}::oid[])))",
+        serde_json::to_string(row_tables)?
+    );
+    let tables: Vec<(TableId, Option<DescriptionId>)> =
+        serde_json::from_str(&run_query(config, database, &query).await?)?;
+    Ok(tables.into_iter().filter_map(|(table, id)| Some(Change::Load { description: id?, table })).collect())
 }
 
 impl Destination {

@@ -7,9 +7,9 @@ use waterline_protocol::ClusterConfig;
 use waterline_protocol::transport::Transport;
 use waterline_types::job::{FileSource, Job, JobChange, JobDefinition};
 use waterline_types::record::CatalogChange;
-use waterline_types::{ControlState, JobId, KeyBuilder, KeyRange, Lsn, SortOrder, TableId};
+use waterline_types::{ControlState, ErrorKind, JobId, KeyBuilder, KeyRange, Lsn, SortOrder, TableId};
 
-use super::destination::{Destination, find_table};
+use super::destination::{Destination, find_table, list_changes};
 use crate::tier::request_fold;
 
 pub const CACHE_BYTES: u64 = 256 << 20;
@@ -21,6 +21,7 @@ pub struct LoadJob<'a> {
     pub definition: JobDefinition,
     /// Without the indexes.
     row_tables: Vec<TableId>,
+    database: String,
 }
 
 async fn commit_change(mut transaction: Transaction<Channel>, change: JobChange) -> Result<Lsn> {
@@ -85,7 +86,8 @@ impl<'a> LoadJob<'a> {
                 id
             }
         };
-        Ok(Self { config, client, id, definition, row_tables })
+        let database = row_tables.first().map(|id| control.tables[id].database.clone()).unwrap_or_default();
+        Ok(Self { config, client, id, definition, row_tables, database })
     }
 
     pub async fn fetch_state(&self) -> Result<Job> {
@@ -106,10 +108,27 @@ impl<'a> LoadJob<'a> {
         files.filter(|file| self.row_tables.contains(&file.name.table)).map(|file| file.row_count).sum()
     }
 
-    /// The table locks stand in for the row locks that the tasks did not take.
+    /// The log rejects the commit if DDL, which may have published a table, follows the description of its changes.
     pub async fn attach_files(&self, task_count: u32) -> Result<Lsn> {
+        loop {
+            let mut transaction = self.client.open_transaction();
+            let catalog_lsn = transaction.renew_session().await?.lsn;
+            transaction.set_catalog_lsn(catalog_lsn);
+            let changes = list_changes(self.config, &self.database, &self.row_tables).await?;
+            changes.iter().try_for_each(|change| transaction.record_change(change))?;
+            let result = self.commit_attachment(transaction, task_count).await;
+            let error = result.as_ref().err().and_then(|error| error.downcast_ref::<waterline_types::Error>());
+            if error.is_none_or(|error| error.kind != ErrorKind::SerializationFailure)
+                || self.client.fetch_read_position().await?.schema_lsn <= catalog_lsn
+            {
+                return result;
+            }
+        }
+    }
+
+    /// The table locks stand in for the row locks that the tasks did not take.
+    async fn commit_attachment(&self, mut transaction: Transaction<Channel>, task_count: u32) -> Result<Lsn> {
         let tables = Vec::from_iter(self.definition.tables.iter().copied());
-        let mut transaction = self.client.open_transaction();
         // Table locks are shared, so only a writer's lock, on any key, waits for DDL and LOCK TABLE.
         let key = KeyBuilder::new().push_int(0, SortOrder::ASCENDING).to_bytes();
         for &table in &self.row_tables {

@@ -36,6 +36,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
         ));
     }
     problems.extend(status.nodes.iter().filter_map(describe_node_problem));
+    problems.extend(describe_invalidated_slots(status));
     problems.extend(describe_certificate_expiry(status));
     problems
 }
@@ -52,6 +53,15 @@ pub(super) fn describe_unconfigured_member(config: &ClusterConfig, name: &str) -
 pub(super) fn list_bottlenecks(node: &NodeSummary) -> impl Iterator<Item = String> {
     let own_limit = node.status.bottleneck.as_ref().map(|cause| format!("{} limits the rate: {cause}.", node.name));
     node.status.degraded_links.iter().cloned().chain(own_limit)
+}
+
+fn describe_invalidated_slots(status: &ClusterStatus) -> Option<String> {
+    let leader = status.nodes.iter().find(|node| node.role == Role::Log && node.leader)?;
+    let slot_count = leader.metrics.get("waterline_log_invalidated_slots").filter(|&&count| count > 0.0)?;
+    Some(format!(
+        "{slot_count} of the slots in pg_replication_slots are invalidated, so their consumers get no changes. Drop \
+         each one, and let its consumer copy the tables again."
+    ))
 }
 
 fn describe_certificate_expiry(status: &ClusterStatus) -> Option<String> {

@@ -67,11 +67,11 @@ impl Channel {
     }
 
     /// A failure is reported by a later intent or by the commit.
-    pub(super) async fn write_intent(&mut self, writes: WriteBatch) -> Result<Reply> {
+    pub(super) async fn write_intent(&mut self, writes: WriteBatch, changes: bytes::Bytes) -> Result<Reply> {
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.background.wait_for_intents(MAX_UNCONFIRMED_INTENTS - 1).await?;
         transaction.is_submitted = true;
-        let intent = Intent { transaction: transaction.id, index: transaction.intent_count, writes };
+        let intent = Intent { transaction: transaction.id, index: transaction.intent_count, writes, changes };
         transaction.intent_count += 1;
         let log = client.0.log.clone();
         let mut submission = Box::pin(async move { log.submit(Record::Intent(intent)).await.map(drop) });

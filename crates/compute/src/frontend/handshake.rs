@@ -184,7 +184,7 @@ impl Handshake<'_> {
         let (role, scram_keys) = self.authenticate_role(&packet.user, &catalog).await?;
         self.put_authentication(AUTHENTICATION_OK, &[]);
 
-        let StartupPacket { protocol_version, database: database_name, user, parameters, .. } = packet;
+        let StartupPacket { protocol_version, database: database_name, user, parameters, is_replication, .. } = packet;
         if !role.can_login {
             let message = format!("role \"{}\" is not permitted to log in", String::from_utf8_lossy(&user));
             return Err(ErrorResponse::fatal("28000", message).into());
@@ -199,6 +199,7 @@ impl Handshake<'_> {
             parameters,
             database_oid: database.oid,
             role_oid: role.oid,
+            is_replication,
             scram_keys,
         };
         let connection = self.stream.describe_connection(self.client_address, protocol_version)?;

@@ -8,6 +8,7 @@ use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use super::replication::rewrite_commands;
 use super::stream::CLOSE_TIMEOUT;
 use super::wire::{ErrorResponse, HEADER_BYTES, READY_FOR_QUERY, put_message};
 use super::{Frontend, Login, Session, Signal};
@@ -47,6 +48,8 @@ pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
         loop {
             match session.wait_for_signal().await {
                 Signal::Cancel => frontend.cancel_statement(backend.key).await,
+                // A consumer resumes from its slot on another node.
+                Signal::Drain if startup.is_replication => break,
                 Signal::Drain => relay.drain_request.notify_one(),
                 Signal::Terminate => break,
                 Signal::Disconnect => return,
@@ -83,15 +86,22 @@ impl Relay {
         mut buffer: BytesMut,
     ) -> io::Result<()> {
         buffer.reserve(BUFFER_BYTES);
-        while !buffer.is_empty() || client.read_buf(&mut buffer).await? > 0 {
+        let mut has_early_input = !buffer.is_empty();
+        while std::mem::take(&mut has_early_input) || client.read_buf(&mut buffer).await? > 0 {
             // The input may remove a channel.
             if let Some(listener) = session.listener.get().filter(|_| self.is_idle.load(Ordering::Relaxed)) {
                 listener.wait_for_acknowledged_commits().await;
                 listener.retain_queued_notifications();
             }
             self.is_idle.store(false, Ordering::Relaxed);
-            backend.write_all(&buffer).await?;
-            buffer.clear();
+            if session.startup.is_replication {
+                let messages = rewrite_commands(&mut buffer).map_err(|_| io::ErrorKind::InvalidData)?;
+                backend.write_all(&messages).await?;
+                buffer.reserve(BUFFER_BYTES);
+            } else {
+                backend.write_all(&buffer).await?;
+                buffer.clear();
+            }
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use waterline_ipc::sessions::ScramKeys;
 
+use super::replication::parse_replication_mode;
 use super::wire::{ErrorResponse, PROTOCOL_VIOLATION, split_string};
 
 /// `MAX_STARTUP_PACKET_LENGTH`, which does not count the length field.
@@ -26,6 +27,8 @@ pub struct Startup {
     pub parameters: Vec<(Bytes, Bytes)>,
     pub database_oid: u32,
     pub role_oid: u32,
+    /// The client has connected with `replication=database`.
+    pub is_replication: bool,
     pub(super) scram_keys: ScramKeys,
 }
 
@@ -45,6 +48,7 @@ pub struct StartupPacket {
     pub database: Bytes,
     pub user: Bytes,
     pub parameters: Vec<(Bytes, Bytes)>,
+    pub is_replication: bool,
     /// The names of the requested protocol extensions. None is supported.
     pub protocol_options: Vec<Bytes>,
 }
@@ -70,6 +74,7 @@ impl StartupPacket {
             match name {
                 b"database" => packet.database = body.slice_ref(truncated_value),
                 b"user" => packet.user = body.slice_ref(truncated_value),
+                b"replication" => packet.is_replication = parse_replication_mode(value)?,
                 _ if name.starts_with(b"_pq_.") => packet.protocol_options.push(body.slice_ref(name)),
                 _ => packet.parameters.push((body.slice_ref(name), body.slice_ref(value))),
             }

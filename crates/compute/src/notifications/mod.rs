@@ -131,7 +131,7 @@ impl NotificationHub {
     }
 
     fn queue_attachment(&'static self, state: &State, lsn: Lsn, attachment: Attachment) {
-        let Attachment::Notification { database_oid, sender_pid, channel, payload } = attachment;
+        let Attachment::Notification { database_oid, sender_pid, channel, payload } = attachment else { return };
         let key = (database_oid, channel);
         let Some(sessions) = state.subscribers.get(&key) else { return };
         let notification = Arc::new(Notification::new(sender_pid, key.1, payload, sessions.len(), &self.queued_bytes));

@@ -29,6 +29,13 @@ CREATE FUNCTION waterline.get_cluster_id() RETURNS text LANGUAGE c AS 'libwaterl
 
 ALTER EXTENSION waterline ADD FUNCTION waterline.get_cluster_id;
 
+CREATE FUNCTION waterline.describe_published_table(relation regclass) RETURNS bigint
+LANGUAGE c STRICT AS 'libwaterline', 'waterline_describe_published_table';
+
+REVOKE ALL ON FUNCTION waterline.describe_published_table FROM PUBLIC;
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.describe_published_table;
+
 -- The other two databases are copied again, so that all three have the same catalog.
 ALTER DATABASE template0 IS_TEMPLATE false;
 

@@ -112,6 +112,7 @@ pub(super) struct Admission {
 pub(super) fn get_metered_write(record: &Record) -> Option<MeteredWrite> {
     let attachment_bytes = match record {
         Record::Commit(commit) => commit.attachments.iter().map(Attachment::get_memory_size).sum(),
+        Record::Intent(intent) => intent.changes.len(),
         _ => 0,
     };
     let byte_count = record
@@ -279,10 +280,7 @@ mod tests {
     fn the_last_room_is_kept_for_the_records_that_lead_to_a_truncation() {
         let (mut state, mut admission) = (ControlState::default(), Admission::default());
         let large_transaction = TransactionId { slot: 1, ..Default::default() };
-        state.apply(
-            Lsn(1),
-            &Record::Intent(Intent { transaction: large_transaction, index: 0, writes: Default::default() }),
-        );
+        state.apply(Lsn(1), &Record::Intent(Intent::new(large_transaction, 0, Default::default())));
         let records = [
             Record::Commit(Commit::default()),
             Record::OpenSession { client_name: String::new() },

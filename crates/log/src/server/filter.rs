@@ -4,7 +4,7 @@ use bytes::Bytes;
 use waterline_protocol::batch::{BatchEncoder, Compression, decode_batch};
 use waterline_protocol::log::{FeedFilter, Fetch};
 use waterline_types::job::FileBlock;
-use waterline_types::record::CatalogChange;
+use waterline_types::record::{Attachment, CatalogChange};
 use waterline_types::{ClusterVersion, Commit, Intent, Lsn, Record, Result, SHARD_COUNT, ShardSet};
 
 use super::feed::StoredBatch;
@@ -49,9 +49,11 @@ pub(super) fn filter_batches(request: &Fetch, batches: Vec<StoredBatch>) -> Resu
 
 fn extract_notifications(record: &Record) -> Option<Record> {
     let Record::Commit(Commit { attachments, catalog_changes, .. }) = record else { return None };
+    let is_notification = |attachment: &&Attachment| matches!(attachment, Attachment::Notification { .. });
+    let attachments: Vec<_> = attachments.iter().filter(is_notification).cloned().collect();
     (!attachments.is_empty()).then(|| {
         let catalog_changes = Vec::from_iter(catalog_changes.first().map(|_| CatalogChange::Touch));
-        Record::Commit(Commit { attachments: attachments.clone(), catalog_changes, ..Commit::default() })
+        Record::Commit(Commit { attachments, catalog_changes, ..Commit::default() })
     })
 }
 
@@ -64,7 +66,7 @@ fn filter_record(record: &Record, shards: &ShardSet) -> Option<Record> {
             is_needed.then(|| Record::Commit(Commit { writes, attachments: Vec::new(), ..commit.clone() }))
         }
         Record::Intent(intent) => {
-            Some(Record::Intent(Intent { writes: intent.writes.filter_by_shard(shards), ..*intent }))
+            Some(Record::Intent(Intent::new(intent.transaction, intent.index, intent.writes.filter_by_shard(shards))))
         }
         Record::FileBlock(block) => Some(Record::FileBlock(FileBlock { bytes: Bytes::new(), ..*block })),
         Record::Abort { .. }
@@ -86,6 +88,7 @@ fn filter_record(record: &Record, shards: &ShardSet) -> Option<Record> {
         | Record::RequestPurge(_)
         | Record::FinishPurge(_)
         | Record::BeginTimeline(_)
+        | Record::ChangeSlot(_)
         | Record::RaiseClusterVersion(_) => Some(record.clone()),
     }
 }

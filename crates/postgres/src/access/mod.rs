@@ -3,6 +3,7 @@
 pub mod ctid;
 pub mod executor;
 pub mod index;
+pub mod published;
 pub mod relation;
 pub mod scan;
 pub mod sequence;

@@ -15,6 +15,7 @@ use waterline_types::{Column, ColumnType, Lsn, TableDescriptor, TableId};
 
 use crate::access::index::inverted::is_inverted_method;
 use crate::access::index::{IndexKind, IndexLayout};
+use crate::access::published::PublicationCache;
 use crate::access::{executor, table};
 use crate::ddl;
 use crate::pg::codec::RowCodec;
@@ -36,6 +37,7 @@ pub struct TableLayout {
     pub volatile_default_columns: OnceCell<Vec<usize>>,
     /// Each foreign key, with the positions of its referring columns.
     pub references: OnceCell<Vec<(Oid, Vec<usize>)>>,
+    pub publications: PublicationCache,
 }
 
 #[derive(Default)]
@@ -217,6 +219,7 @@ impl TableLayout {
             has_user_triggers: ffi::get_triggers(table).iter().any(|trigger| !trigger.tgisinternal),
             volatile_default_columns: OnceCell::new(),
             references: OnceCell::new(),
+            publications: PublicationCache::default(),
         }
     }
 

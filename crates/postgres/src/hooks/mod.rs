@@ -4,10 +4,11 @@ pub mod functions;
 mod inverted_costs;
 mod offload;
 pub mod planner;
+mod replication;
 
 use pgrx::{pg_guard, pg_sys};
 
-use crate::access::{ctid, executor, index, relation, sequence, slot, table};
+use crate::access::{ctid, executor, index, published, relation, sequence, slot, table};
 use crate::ddl;
 use crate::pg::{error, huge_pages, settings};
 use crate::session::{self, pool};
@@ -31,6 +32,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     lock_releases::install_hooks();
     transaction::block_locks::install_hooks();
     relation::install_hooks();
+    published::install_hooks();
     transaction::install_hooks();
     session::notifications::install_hooks();
     planner::install_hooks();
@@ -43,4 +45,5 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     waits::initialize();
     pool::install_hooks();
     session::initialize();
+    replication::install_hooks();
 }

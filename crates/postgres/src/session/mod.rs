@@ -16,14 +16,14 @@ use std::ffi::{CStr, c_char};
 
 use pgrx::{pg_guard, pg_sys};
 
-pub use self::client::set_client;
+pub use self::client::{get_client, set_client};
 pub use self::login_catalog::POSTGRES_EPOCH_MICROSECONDS;
 use crate::pg::builtin::{BuiltinFunction, replace_function};
 use crate::pg::error::OrRaise;
 use crate::transaction::gateway;
 
 unsafe extern "C" {
-    fn waterline_set_show_hook(name: *const c_char, hook: pg_sys::GucShowHook);
+    pub fn waterline_set_show_hook(name: *const c_char, hook: pg_sys::GucShowHook);
 }
 
 static mut MAX_SESSIONS: *mut c_char = std::ptr::null_mut();

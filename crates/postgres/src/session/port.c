@@ -51,7 +51,7 @@ waterline_record_authentication(const uint8 *client_key, const uint8 *server_key
 	MyProcPort->has_scram_keys = true;
 }
 
-/* Makes SHOW and pg_settings display the result of hook for the integer or Boolean parameter name. */
+/* Makes SHOW and pg_settings display the result of hook for the integer, enum or Boolean parameter name. */
 void
 waterline_set_show_hook(const char *name, GucShowHook hook)
 {
@@ -59,6 +59,8 @@ waterline_set_show_hook(const char *name, GucShowHook hook)
 
 	if (option->vartype == PGC_BOOL)
 		((struct config_bool *) option)->show_hook = hook;
+	else if (option->vartype == PGC_ENUM)
+		((struct config_enum *) option)->show_hook = hook;
 	else
 		((struct config_int *) option)->show_hook = hook;
 }

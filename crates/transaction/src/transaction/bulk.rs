@@ -52,7 +52,7 @@ impl<S: Storage> Transaction<S> {
         let Some((mut selected_tables, schema_lsn)) = self.select_tables(tables).await? else { return Ok(()) };
         tables.retain(|table| selected_tables.binary_search(table).is_err());
         let build_request = |rows| Request::Files(FileRequest::Append(rows));
-        let last_rows = self.stream_writes(&mut selected_tables, build_request).await?;
+        let last_rows = self.stream_writes(&mut selected_tables, build_request, false).await?;
         let reply =
             self.execute_request(Access::Independent, |_| Request::Files(FileRequest::Finish(last_rows))).await?;
         let block_count = expect_reply!(reply, Reply::BlockCount(block_count) => block_count);

@@ -11,7 +11,7 @@ mod run;
 
 use std::cell::RefCell;
 use std::fs::File;
-use std::ops::Range;
+use std::ops::{Range, RangeBounds};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -176,6 +176,16 @@ impl WriteSet {
     /// Returns the newest write of `key` by a command below `command`.
     pub fn get(&mut self, table: TableId, key: &[u8], command: CommandId) -> Result<Option<OwnWrite>> {
         self.find_newest_write(table, key, |record| record.command < command)
+    }
+
+    /// Returns the newest write of `key` whose number is in `numbers`.
+    pub fn find_in_numbers(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        numbers: impl RangeBounds<u64>,
+    ) -> Result<Option<OwnWrite>> {
+        self.find_newest_write(table, key, |record| numbers.contains(&record.number))
     }
 
     /// Returns the writes of `key` that are not undone, from the oldest.

@@ -99,7 +99,7 @@ impl Model {
         let mut intent_count = 0;
         for chunk in changes.iter().collect::<Vec<_>>().chunks(writes_per_intent) {
             let writes = self.encode_writes(chunk.iter().copied());
-            self.log.push(Record::Intent(Intent { transaction: id, index: intent_count, writes }));
+            self.log.push(Record::Intent(Intent::new(id, intent_count, writes)));
             intent_count += 1;
         }
         LargeTransaction { id, intent_count, changes }

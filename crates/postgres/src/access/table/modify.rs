@@ -18,6 +18,7 @@ use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
 use super::{fetch, increments, is_new_storage, row_id};
 use crate::access::index::{self, IndexKind, IndexLayout};
+use crate::access::published::get_published_table;
 use crate::access::relation::{self, TableLayout};
 use crate::access::sequence;
 use crate::access::slot::{self, Xmax};
@@ -153,6 +154,7 @@ unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: 
     let layout = relation::get_layout(table);
     snapshot::check_writable();
     crate::ddl::check_relation_lock(table, pg_sys::RowExclusiveLock);
+    let published = get_published_table(table, &layout);
     for &slot in slots {
         with_encoded_row(&layout, slot, |key, row| {
             let generated_key;
@@ -165,6 +167,7 @@ unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: 
             };
             identify_written_row(table, &layout, (key, row), command, slot);
             record_event(table, RowEvent::Insert(command));
+            published.iter().for_each(|published| published.record_insert(layout.id, key));
         });
     }
     pg_sys::pgstat_count_heap_insert(table, slots.len() as i64);
@@ -267,6 +270,7 @@ pub unsafe extern "C-unwind" fn delete_row(
         command,
     );
     record_deletion();
+    get_published_table(table, &layout).inspect(|published| published.record_delete(&old.row));
     pg_sys::pgstat_count_heap_delete(table);
     TM_Result::TM_Ok
 }
@@ -295,8 +299,12 @@ pub unsafe extern "C-unwind" fn update_row(
     *lock_mode = if is_key_update { LockTupleMode::LockTupleExclusive } else { LockTupleMode::LockTupleNoKeyExclusive };
     *index_updates = TU_UpdateIndexes::TU_None;
     let changes_index = new_key.is_some() || layout.secondary_indexes.iter().any(|index| changes.affects_index(index));
-    if !changes_index && !is_key_update && increments::try_increment(old_identifier, &old, &row, command) {
+    let published = get_published_table(table, &layout);
+    let can_increment =
+        !changes_index && !is_key_update && !published.as_ref().is_some_and(|each| each.needs_whole_old_row());
+    if can_increment && increments::try_increment(old_identifier, &old, &row, command) {
         identify_written_row(table, &layout, (&old.key, &row), command, slot);
+        published.inspect(|published| published.record_update(layout.id, &old.key, &old.row, &row));
         pg_sys::pgstat_count_heap_update(table, true, false);
         return TM_Result::TM_Ok;
     }
@@ -326,6 +334,10 @@ pub unsafe extern "C-unwind" fn update_row(
     record_event(table, if is_key_update { RowEvent::KeyChange } else { RowEvent::Update(command, references) });
     if let Some(key) = original_key {
         moves::annotate_last_write(&key, command);
+    }
+    // The table may have been published during the wait for the lock.
+    if let Some(published) = get_published_table(table, &layout) {
+        published.record_update(layout.id, new_key.as_ref().unwrap_or(&old.key), &old.row, &row);
     }
     if let Some(slot) = slot::as_row_slot(slot) {
         slot.xmax = xmax;

@@ -71,7 +71,7 @@ pub unsafe fn renew_storage(relation: Relation) -> TableId {
 /// Also creates an empty local file, because commands such as DROP TABLE and CREATE DATABASE expect one.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn create_storage(
-    _table: Relation,
+    table: Relation,
     locator: *const pg_sys::RelFileLocator,
     persistence: c_char,
     frozen_xid: *mut TransactionId,
@@ -80,6 +80,7 @@ pub unsafe extern "C-unwind" fn create_storage(
     (*frozen_xid, *min_multixact) = (pg_sys::InvalidTransactionId, pg_sys::InvalidTransactionId);
     pg_sys::smgrclose(pg_sys::RelationCreateStorage(*locator, persistence, true));
     declare_new_storage(TableId((*locator).relNumber.to_u32()));
+    crate::access::published::truncation::observe_new_storage((*table).rd_id);
 }
 
 /// PostgreSQL empties a table in place if the current subtransaction created it, and then builds its indexes again.

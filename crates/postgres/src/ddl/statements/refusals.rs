@@ -9,7 +9,6 @@ use crate::transaction::catalog::{FIRST_USER_OID, to_string};
 
 const LARGE_OBJECT: u32 = 2613;
 const LARGE_OBJECT_METADATA: u32 = 2995;
-const PUBLICATION: u32 = 6104;
 const REPLICATION_ORIGIN: u32 = 6000;
 const SUBSCRIPTION: u32 = 6100;
 
@@ -68,7 +67,7 @@ unsafe fn check_catalog_edit(access: &pg_sys::RTEPermissionInfo) {
 pub fn check_catalog(oid: u32) {
     match oid {
         LARGE_OBJECT | LARGE_OBJECT_METADATA => raise_unsupported("a large object", "Use a bytea column."),
-        PUBLICATION | REPLICATION_ORIGIN | SUBSCRIPTION => refuse_replication(),
+        REPLICATION_ORIGIN | SUBSCRIPTION => refuse_replication(),
         _ => {}
     }
 }
@@ -78,7 +77,7 @@ pub unsafe fn check_statement(statement: *mut pg_sys::Node) {
         NodeTag::T_CreateExtensionStmt => {
             check_extension(&to_string((*statement.cast::<pg_sys::CreateExtensionStmt>()).extname))
         }
-        NodeTag::T_CreatePublicationStmt | NodeTag::T_CreateSubscriptionStmt => refuse_replication(),
+        NodeTag::T_CreateSubscriptionStmt => refuse_replication(),
         NodeTag::T_CreateTableSpaceStmt => raise_unsupported("CREATE TABLESPACE", "Waterline places data by itself."),
         _ => {}
     }
@@ -100,5 +99,5 @@ fn check_extension(name: &str) {
 }
 
 fn refuse_replication() -> ! {
-    raise_unsupported("logical replication", "Read the tables through the Iceberg catalog, or copy them with pg_dump.")
+    raise_unsupported("a subscription or replication origin", "Waterline can only publish changes.")
 }

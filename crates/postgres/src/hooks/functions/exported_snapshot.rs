@@ -60,6 +60,9 @@ pub unsafe fn run_import(plan: *mut pg_sys::PlannedStmt, run_statement: impl FnO
     let mut arguments = iter_pointers::<pg_sys::A_Const>((*(*copy).utilityStmt.cast::<pg_sys::VariableSetStmt>()).args);
     let argument = &mut (*arguments.next().expect("an import names its snapshot")).val.sval;
     let identifier = to_string(argument.sval);
+    if let Some(lsn) = crate::hooks::replication::find_slot_snapshot(&identifier) {
+        return lsn;
+    }
     let (local_identifier, position) = identifier.split_once(POSITION_SEPARATOR).unwrap_or((&identifier, ""));
     argument.sval = pg_sys::pstrdup(CString::new(local_identifier).expect("it is part of a C string").as_ptr());
     // This also refuses a local identifier that is not a plain file name.

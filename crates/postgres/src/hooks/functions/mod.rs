@@ -32,6 +32,11 @@ export_function!(waterline_table_handler, pg_finfo_waterline_table_handler, |_| 
 export_function!(waterline_current_lsn, pg_finfo_waterline_current_lsn, |_| snapshot::fetch_newest_lsn().0.into());
 export_function!(waterline_serve_peer, pg_finfo_waterline_serve_peer, ddl::serve_peer);
 export_function!(waterline_verify_index, pg_finfo_waterline_verify_index, verify_index);
+export_function!(
+    waterline_describe_published_table,
+    pg_finfo_waterline_describe_published_table,
+    super::replication::describe_table
+);
 export_function!(waterline_get_cluster_id, pg_finfo_waterline_get_cluster_id, |_| {
     pgrx::rust_str_to_text_p(&ddl::peers::nodes::get_cluster_id().or_raise().to_string()).into_pg().into()
 });

@@ -1,4 +1,4 @@
-//! Refuses the functions that write to PostgreSQL's WAL, return its position, or manage its consumers.
+//! Refuses the functions that write to PostgreSQL's WAL or manage its consumers, unless `replication` replaces them.
 //!
 //! That WAL belongs to one compute node, has no stored rows, and is discarded at each start. Functions that only describe
 //! the node's own files and counters, compute with their arguments, or fail on any primary are unchanged.
@@ -13,9 +13,8 @@ use crate::pg::error::{OrRaise, raise_unsupported};
 use crate::transaction::catalog::to_string;
 
 /// The C symbols of the functions that each replacement refuses.
-const REFUSED_FUNCTIONS: [(BuiltinFunction, &[&CStr]); 3] = [
+const REFUSED_FUNCTIONS: [(BuiltinFunction, &[&CStr]); 2] = [
     (refuse_backup, &[c"pg_backup_start", c"pg_backup_stop", c"pg_create_restore_point", c"pg_switch_wal"]),
-    (refuse_position, &[c"pg_current_wal_flush_lsn", c"pg_current_wal_insert_lsn", c"pg_current_wal_lsn"]),
     (
         refuse_replication,
         &[
@@ -24,15 +23,9 @@ const REFUSED_FUNCTIONS: [(BuiltinFunction, &[&CStr]); 3] = [
             c"pg_copy_logical_replication_slot_c",
             c"pg_copy_physical_replication_slot_a",
             c"pg_copy_physical_replication_slot_b",
-            c"pg_create_logical_replication_slot",
             c"pg_create_physical_replication_slot",
-            c"pg_drop_replication_slot",
             c"pg_log_standby_snapshot",
-            c"pg_logical_emit_message_bytea",
-            c"pg_logical_emit_message_text",
-            c"pg_logical_slot_get_binary_changes",
             c"pg_logical_slot_get_changes",
-            c"pg_logical_slot_peek_binary_changes",
             c"pg_logical_slot_peek_changes",
             c"pg_replication_origin_advance",
             c"pg_replication_origin_create",
@@ -43,7 +36,6 @@ const REFUSED_FUNCTIONS: [(BuiltinFunction, &[&CStr]); 3] = [
             c"pg_replication_origin_session_setup",
             c"pg_replication_origin_xact_reset",
             c"pg_replication_origin_xact_setup",
-            c"pg_replication_slot_advance",
             c"pg_sync_replication_slots",
         ],
     ),
@@ -69,14 +61,9 @@ unsafe extern "C-unwind" fn refuse_backup(call: FunctionCallInfo) -> Datum {
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn refuse_position(call: FunctionCallInfo) -> Datum {
-    refuse_call(call, "A compute node's WAL does not record commits of stored rows. Use waterline.current_lsn().")
-}
-
-#[pg_guard]
 unsafe extern "C-unwind" fn refuse_replication(call: FunctionCallInfo) -> Datum {
     refuse_call(
         call,
-        "A compute node's WAL has no consumers. Read the tables through the Iceberg catalog, or poll a table.",
+        "A compute node's WAL has no consumers. Create a logical slot with pgoutput, whose output is binary.",
     )
 }

@@ -5,7 +5,7 @@ mod money;
 mod numeric;
 pub mod row;
 pub mod stable_text;
-mod text_form;
+pub mod text_form;
 mod value;
 
 pub use self::key::KeyCodec;

@@ -172,6 +172,15 @@ impl TextForm {
         })
     }
 
+    /// Returns the output of the value with the stored `text` under the session's settings, in the current memory context.
+    /// Returns `None` if `text` is no longer a value of the type.
+    pub unsafe fn convert_to_output<'a>(self, text: &[u8]) -> Option<&'a [u8]> {
+        let scopes = (CanonicalSettings::install(), FullStackScope::enter());
+        let datum = self.try_parse(text)?;
+        drop(scopes);
+        Some(CStr::from_ptr(pg_sys::OidOutputFunctionCall(self.output_function, datum)).to_bytes())
+    }
+
     /// The canonical settings must be installed. An input function that can fail softly also sends no notices.
     unsafe fn try_parse(self, text: &[u8]) -> Option<Datum> {
         let (mut function, mut datum) = (pg_sys::FmgrInfo::default(), Datum::null());
