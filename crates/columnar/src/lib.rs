@@ -32,7 +32,8 @@ pub use format::schema::{
 };
 pub use interval_tree::OverlappingFiles;
 pub use read::{
-    FileReader, GET_COUNTER, GreatestKeys, LocatedRows, OrderedScanOptions, Row, Scan, ScanOptions, SortedRows, View,
+    Chunk, ChunkId, ChunkVersion, FileReader, GET_COUNTER, GreatestKeys, LocatedRows, OrderedScanOptions, Row, Scan,
+    ScanOptions, SortedRows, View, find_leading_column,
 };
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
 pub use store::ColumnStore;

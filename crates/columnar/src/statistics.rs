@@ -1,7 +1,7 @@
 //! Column statistics of a file or row group, and the predicates that prune by them.
 
 use std::cmp::Ordering;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use bytes::Bytes;
 use parquet::file::metadata::ColumnChunkMetaData;
@@ -92,6 +92,11 @@ pub struct ColumnRange {
 }
 
 impl ColumnRange {
+    pub fn for_integers(position: usize, values: &RangeInclusive<i64>) -> Self {
+        let to_bound = |value: &i64| Bound::Included(Scalar::Int((*value).into()));
+        Self { position, lower: to_bound(values.start()), upper: to_bound(values.end()) }
+    }
+
     /// Returns false only if none of the `row_count` rows that `statistics` describes satisfies the range.
     pub fn may_match(&self, statistics: &Statistics, row_count: u64) -> bool {
         let Some(column) = statistics.get_column(self.position) else { return true };

@@ -44,10 +44,14 @@ impl ColumnStore {
         directory: PathBuf,
         disk_bytes: u64,
     ) -> Result<Self> {
+        Self::new(store, cache_bytes).attach_disk_cache(directory, disk_bytes)
+    }
+
+    /// Adds a second cache of `disk_bytes` in `directory`. `self` must have no clones.
+    pub fn attach_disk_cache(self, directory: PathBuf, disk_bytes: u64) -> Result<Self> {
         let cache = DiskCache::open(directory.clone(), disk_bytes);
         let cache = Arc::new(cache.map_err(|cause| error!(Io, "cannot open {}: {cause}", directory.display()))?);
-        let manifests = Arc::new(ManifestReader::new(store.clone()));
-        let weak_manifests = Arc::downgrade(&manifests);
+        let weak_manifests = Arc::downgrade(&self.manifests);
         let swept_cache = cache.clone();
         tokio::spawn(async move {
             while let Some(manifest) = weak_manifests.upgrade().map(|manifests| manifests.get_cached_latest()) {
@@ -58,7 +62,7 @@ impl ColumnStore {
                 tokio::time::sleep(DISK_SWEEP_INTERVAL).await;
             }
         });
-        Ok(Self { manifests, reader: FileReader::with_disk_cache(store, cache_bytes, Some(cache)) })
+        Ok(Self { manifests: self.manifests, reader: self.reader.attach_disk_cache(cache) })
     }
 
     /// See [`ManifestReader::bind_to_log`].

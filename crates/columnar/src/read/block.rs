@@ -20,7 +20,7 @@ use crate::format::rows_to_arrays::{ColumnBuilder, Substitute, build_batch, buil
 use crate::format::schema::HiddenColumn;
 use crate::{ColumnRange, FileKind, Projection, RowLocation};
 
-const MAX_BLOCK_ROW_COUNT: usize = 8192;
+pub(super) const MAX_BLOCK_ROW_COUNT: usize = 8192;
 pub(super) const MAX_BLOCK_BYTES: u64 = 4 << 20;
 
 /// Removes `read_rows` from `unread_rows`, and those that precede them in `direction`.
@@ -82,7 +82,7 @@ impl Selection {
         columns
     }
 
-    fn get_masked_keys(&self, min_key: &[u8], max_key: &[u8]) -> &[Bytes] {
+    pub fn get_masked_keys(&self, min_key: &[u8], max_key: &[u8]) -> &[Bytes] {
         let keys = &self.masked_keys[self.masked_keys.partition_point(|key| &key[..] < min_key)..];
         &keys[..keys.partition_point(|key| &key[..] <= max_key)]
     }
@@ -220,6 +220,11 @@ pub(super) struct Block {
 }
 
 impl Block {
+    /// Includes the rows that are not visible.
+    pub fn count_stored_rows(&self) -> usize {
+        self.visible.len()
+    }
+
     fn get_array(&self, column: usize) -> Option<&ArrayRef> {
         self.arrays.binary_search_by_key(&column, |entry| entry.0).ok().map(|index| &self.arrays[index].1)
     }

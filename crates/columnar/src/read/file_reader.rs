@@ -125,7 +125,25 @@ struct Shared {
 impl FileReader {
     /// `cache_bytes` bounds all caches together. Unordered scans prefetch up to half as much again.
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
-        Self::with_disk_cache(store, cache_bytes, None)
+        Self(Arc::new(Shared {
+            store,
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            wait_timeout: DEFAULT_LIMITS.get_wait_timeout(),
+            fetch_runtime: None,
+            prefetch_permits: Arc::new(Semaphore::new((cache_bytes >> 11) as usize)),
+            open_scan_permits: Arc::new(Semaphore::new((cache_bytes / 2).div_ceil(OPEN_SCAN_BYTES) as usize)),
+            request_count: AtomicU64::new(0),
+            fetched_bytes: AtomicU64::new(0),
+            index_cache: build_cache(cache_bytes / 3),
+            page_cache: build_cache(cache_bytes - cache_bytes / 3),
+            failed_loads: Cache::new(MAX_CONCURRENT_REQUESTS),
+            next_sweep_time: Mutex::new(Instant::now()),
+            fetches_whole_packs: false,
+            read_sequences: ReadSequences::default(),
+            disk_cache: None,
+            probed_shards: Mutex::new(ShardSet::EMPTY),
+            filter_fetch_locks: std::array::from_fn(|_| Default::default()),
+        }))
     }
 
     /// For folds and compactions, which read most files of each pack that they touch.
@@ -146,30 +164,15 @@ impl FileReader {
         Self(Arc::new(Shared { wait_timeout, fetch_runtime: Some(fetch_runtime), ..shared }))
     }
 
-    pub(crate) fn with_disk_cache(
-        store: Arc<dyn ObjectStore>,
-        cache_bytes: u64,
-        disk_cache: Option<Arc<DiskCache>>,
-    ) -> Self {
-        Self(Arc::new(Shared {
-            store,
-            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
-            wait_timeout: DEFAULT_LIMITS.get_wait_timeout(),
-            fetch_runtime: None,
-            prefetch_permits: Arc::new(Semaphore::new((cache_bytes >> 11) as usize)),
-            open_scan_permits: Arc::new(Semaphore::new((cache_bytes / 2).div_ceil(OPEN_SCAN_BYTES) as usize)),
-            request_count: AtomicU64::new(0),
-            fetched_bytes: AtomicU64::new(0),
-            index_cache: build_cache(cache_bytes / 3),
-            page_cache: build_cache(cache_bytes - cache_bytes / 3),
-            failed_loads: Cache::new(MAX_CONCURRENT_REQUESTS),
-            next_sweep_time: Mutex::new(Instant::now()),
-            fetches_whole_packs: false,
-            read_sequences: ReadSequences::default(),
-            disk_cache,
-            probed_shards: Mutex::new(ShardSet::EMPTY),
-            filter_fetch_locks: std::array::from_fn(|_| Default::default()),
-        }))
+    /// `self` must have no clones.
+    pub(crate) fn attach_disk_cache(self, disk_cache: Arc<DiskCache>) -> Self {
+        let shared = Arc::into_inner(self.0).expect("the reader is new");
+        Self(Arc::new(Shared { disk_cache: Some(disk_cache), ..shared }))
+    }
+
+    /// Returns whether unordered scans keep their pages and zone maps, as those of [`Self::for_scans`] do.
+    pub(super) fn caches_scans(&self) -> bool {
+        self.0.fetch_runtime.is_some()
     }
 
     pub fn get_object_store(&self) -> &Arc<dyn ObjectStore> {
@@ -281,6 +284,20 @@ impl FileReader {
         }
     }
 
+    /// `first_page` identifies the column and the row group.
+    pub(super) async fn load_zone_map(
+        &self,
+        file: &FileInfo,
+        first_page: Extent,
+        build: impl Future<Output = Result<ArrayRef>>,
+    ) -> Result<ArrayRef> {
+        let (key, load) = ((file.name.id, first_page.offset + 1), async { build.await.map(CacheEntry::Page) });
+        match Box::pin(self.share_load(file, &self.0.index_cache, key, load)).await? {
+            CacheEntry::Page(bounds) => Ok(bounds),
+            _ => unreachable!("an offset inside a page names a zone map"),
+        }
+    }
+
     async fn load_section(
         &self,
         file: &FileInfo,
@@ -344,7 +361,12 @@ impl FileReader {
         let get_key = |extent: &Extent| (file.name.id, extent.offset);
         let entries: Vec<_> = extents.iter().map(|extent| (extent, self.0.page_cache.get(&get_key(extent)))).collect();
         let missing: Vec<_> = entries.iter().filter(|(_, entry)| entry.is_none()).map(|(extent, _)| **extent).collect();
-        let mut fetched = self.fetch_extents(file, &missing).await?.into_iter();
+        let fetched = if self.caches_scans() && !missing.is_empty() {
+            self.load_extents(file, &missing, Content::Pages).boxed().await
+        } else {
+            self.fetch_extents(file, &missing).await
+        };
+        let mut fetched = fetched?.into_iter();
         let get_bytes = |(extent, entry)| match entry {
             Some(CacheEntry::Bytes(bytes)) => bytes,
             Some(_) => unreachable!("the offset of a page names its stored bytes"),

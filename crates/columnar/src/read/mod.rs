@@ -19,6 +19,7 @@ mod scan;
 mod staged_keys;
 mod verification;
 mod view;
+mod zone_maps;
 
 pub use block::Row;
 pub use file_reader::{FileReader, GET_COUNTER};
@@ -26,5 +27,5 @@ pub use insert_checks::GreatestKeys;
 pub use key_deletes::LocatedRows;
 pub use ordered_scan::OrderedScanOptions;
 pub use packed_rows::SortedRows;
-pub use scan::{Scan, ScanOptions};
+pub use scan::{Chunk, ChunkId, ChunkVersion, Scan, ScanOptions, find_leading_column};
 pub use view::View;

@@ -1,19 +1,24 @@
 //! Unordered scans that are split into partitions and fetch ahead of their consumer.
 
+mod chunks;
+mod ranges;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::future::{ready, try_join_all};
+use futures::future::{BoxFuture, ready, try_join_all};
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, KeyRange, Result, TableDescriptor, TableId, error};
 
+pub use self::chunks::{Chunk, ChunkId, ChunkVersion};
+pub use self::ranges::find_leading_column;
 use super::View;
 use super::block::{Block, Blocks, MAX_BLOCK_BYTES, Output, Selection};
 use super::row_group::{Access, RowGroupReader};
@@ -29,7 +34,7 @@ const PREFETCH_TASK_COUNT: usize = 4;
 #[derive(Clone, Debug)]
 pub struct ScanOptions {
     pub projection: Projection,
-    /// Used only to skip files and row groups: the scan also returns rows outside them.
+    /// Used only to skip files, row groups and zones: the scan also returns rows outside them.
     pub ranges: Vec<ColumnRange>,
     /// Applied exactly.
     pub key_range: KeyRange,
@@ -65,11 +70,12 @@ struct Segment {
 #[derive(Clone)]
 pub struct Scan(Arc<Plan>);
 
+#[derive(Clone)]
 struct Plan {
     selection: Arc<Selection>,
     ranges: Vec<ColumnRange>,
     /// The segments of a task are fetched together. Task `i` belongs to partition `i % partition_count`.
-    tasks: Vec<Vec<Segment>>,
+    tasks: Arc<[Vec<Segment>]>,
     partition_count: usize,
     substitute: Option<Substitute>,
 }
@@ -88,9 +94,9 @@ impl View {
             .collect();
         let tasks = plan_tasks(&files, &projection, partition_count.max(1));
         let partition_count = partition_count.min(tasks.len()).max(1);
-        let selection =
-            Arc::new(Selection { view: self.clone(), projection, key_range, masked_keys, caches_pages: false });
-        Scan(Arc::new(Plan { selection, ranges, tasks, partition_count, substitute }))
+        let caches_pages = self.get_reader().caches_scans();
+        let selection = Arc::new(Selection { view: self.clone(), projection, key_range, masked_keys, caches_pages });
+        Scan(Arc::new(Plan { selection, ranges, tasks: tasks.into(), partition_count, substitute }))
     }
 }
 
@@ -157,21 +163,30 @@ impl Scan {
 
     /// Returns non-empty batches with the schema [`get_arrow_schema`].
     pub fn read_batches(&self, partition: usize, table: &TableDescriptor) -> BoxStream<'static, Result<RecordBatch>> {
-        let projection = &self.0.selection.projection;
-        let columns: Vec<_> = match projection.select_columns(table) {
-            Ok(columns) => columns.into_iter().map(|(position, column)| (position, column.clone())).collect(),
+        let convert_block = match self.build_converter(table) {
+            Ok(convert_block) => convert_block,
             Err(error) => return stream::iter([Err(error)]).boxed(),
         };
-        let schema = get_arrow_schema(table, projection);
-        let substitute = self.0.substitute;
-        let batches = self.read_blocks(partition).map(move |block| block?.to_batch(&schema, &columns, substitute));
-        batches.try_filter(|batch| ready(batch.num_rows() > 0)).boxed()
+        let blocks = self.read_partition(partition, Arc::new(Plan::fetch_blocks));
+        blocks.map(move |block| convert_block(block?)).try_filter(|batch| ready(batch.num_rows() > 0)).boxed()
     }
 
-    fn read_blocks(&self, partition: usize) -> impl Stream<Item = Result<Block>> + Send + use<> {
+    fn build_converter(&self, table: &TableDescriptor) -> Result<impl Fn(Block) -> Result<RecordBatch> + use<>> {
+        let projection = &self.0.selection.projection;
+        let columns = projection.select_columns(table)?.into_iter();
+        let columns: Vec<_> = columns.map(|(position, column)| (position, column.clone())).collect();
+        let (schema, substitute) = (get_arrow_schema(table, projection), self.0.substitute);
+        Ok(move |block: Block| block.to_batch(&schema, &columns, substitute))
+    }
+
+    fn read_partition<Item: Send, Run: Iterator<Item = Result<Item>> + Send + 'static>(
+        &self,
+        partition: usize,
+        fetch_rows: RowFetcher<Run>,
+    ) -> impl Stream<Item = Result<Item>> + Send + use<Item, Run> {
         let plan = self.0.clone();
         let next_task = if partition < plan.partition_count { partition } else { plan.tasks.len() };
-        let reader = PartitionReader { plan, next_task, fetches: VecDeque::new() };
+        let reader = PartitionReader { plan, fetch_rows, next_task, fetches: VecDeque::new() };
         stream::try_unfold(reader, |mut reader| async {
             Result::<_>::Ok(reader.take_fetched_task().await?.map(|runs| (runs, reader)))
         })
@@ -185,18 +200,22 @@ impl Scan {
     }
 }
 
-type Fetch = AbortOnDropHandle<Result<Vec<Blocks>>>;
+/// Fetches rows of a row group. The resulting `Run` decodes them.
+type RowFetcher<Run> =
+    Arc<dyn Fn(Arc<Plan>, RowGroupReader, Range<usize>) -> BoxFuture<'static, Result<Run>> + Send + Sync>;
+type Fetch<Run> = AbortOnDropHandle<Result<Vec<Run>>>;
 
-struct PartitionReader {
+struct PartitionReader<Run> {
     plan: Arc<Plan>,
+    fetch_rows: RowFetcher<Run>,
     next_task: usize,
-    fetches: VecDeque<(Fetch, Option<OwnedSemaphorePermit>)>,
+    fetches: VecDeque<(Fetch<Run>, Option<OwnedSemaphorePermit>)>,
 }
 
-impl PartitionReader {
+impl<Run: Send + 'static> PartitionReader<Run> {
     /// The task that the consumer waits for needs no permit. If it did, the idle side of a join could hold every
     /// permit and block the other side.
-    async fn take_fetched_task(&mut self) -> Result<Option<Vec<Blocks>>> {
+    async fn take_fetched_task(&mut self) -> Result<Option<Vec<Run>>> {
         while self.next_task < self.plan.tasks.len() && self.fetches.len() < PREFETCH_TASK_COUNT {
             let estimated_bytes = self.plan.tasks[self.next_task].iter().map(|segment| segment.estimated_bytes).sum();
             let permit = self.plan.selection.view.get_reader().try_reserve_prefetch(estimated_bytes);
@@ -204,7 +223,7 @@ impl PartitionReader {
                 break;
             }
             let runtime = self.plan.selection.view.get_reader().get_fetch_runtime();
-            let fetch = runtime.spawn(self.plan.clone().fetch_task(self.next_task));
+            let fetch = runtime.spawn(self.plan.clone().fetch_task(self.next_task, self.fetch_rows.clone()));
             self.fetches.push_back((AbortOnDropHandle::new(fetch), permit));
             self.next_task += self.plan.partition_count;
         }
@@ -214,13 +233,21 @@ impl PartitionReader {
 }
 
 impl Plan {
-    async fn fetch_task(self: Arc<Self>, task: usize) -> Result<Vec<Blocks>> {
-        let fetches: Vec<_> = self.tasks[task].iter().map(|segment| self.fetch_segment(segment)).collect();
+    fn fetch_blocks(self: Arc<Self>, group: RowGroupReader, rows: Range<usize>) -> BoxFuture<'static, Result<Blocks>> {
+        let output = Output::Batches { needs_exceptional_values: self.substitute.is_some() };
+        self.selection.clone().fetch_blocks(group, rows, output, MAX_BLOCK_BYTES).boxed()
+    }
+
+    async fn fetch_task<Run>(self: Arc<Self>, task: usize, fetch_rows: RowFetcher<Run>) -> Result<Vec<Run>> {
+        let fetches: Vec<_> = self.tasks[task].iter().map(|segment| self.fetch_segment(segment, &fetch_rows)).collect();
         Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
     }
 
-    async fn fetch_segment(&self, segment: &Segment) -> Result<Vec<Blocks>> {
+    async fn fetch_segment<Run>(self: &Arc<Self>, segment: &Segment, fetch_rows: &RowFetcher<Run>) -> Result<Vec<Run>> {
         let (reader, file) = (self.selection.view.get_reader(), &segment.file.info);
+        if !may_match(&self.ranges, &segment.file.statistics, file.row_count, segment.file.has_exceptional_values) {
+            return Ok(Vec::new());
+        }
         let directory = &reader.load_directory(file).await?;
         let key_range = &self.selection.key_range;
         let mut fetches = Vec::new();
@@ -236,12 +263,14 @@ impl Plan {
             fetches.push(async move {
                 let group = RowGroupReader::open(reader, file, directory, group_index, Access::Scan).await?;
                 let key_rows = group.find_candidate_rows(key_range);
-                let rows = rows.start.max(key_rows.start)..rows.end.min(key_rows.end);
+                let mut rows = rows.start.max(key_rows.start)..rows.end.min(key_rows.end);
+                if self.selection.caches_pages {
+                    rows = group.narrow_rows(rows, &self.ranges).await?;
+                }
                 if rows.is_empty() {
                     return Ok(None);
                 }
-                let output = Output::Batches { needs_exceptional_values: self.substitute.is_some() };
-                self.selection.clone().fetch_blocks(group, rows, output, MAX_BLOCK_BYTES).await.map(Some)
+                fetch_rows(self.clone(), group, rows).await.map(Some)
             });
         }
         Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
