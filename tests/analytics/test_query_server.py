@@ -119,7 +119,13 @@ def test_join_and_sort_larger_than_memory_spill(cluster: Cluster) -> None:
     sql = f"""SELECT count(*), sum(length(a.padding) - length(b.padding))
               FROM {rows} AS a FULL JOIN {rows} AS b ON a.value = {row_count} + 1 - b.value"""
     assert cluster.query(sql, "query-server") == [(row_count, 0)]
-    assert cluster.get_metrics("query-0")["waterline_query_spilling_retries_total"] > 0
+    assert cluster.get_metrics("query-0")["waterline_query_spilled_joins_total"] > 0
+
+
+def count_spills(cluster: Cluster) -> float:
+    """A join spills by itself if its size was estimated from files, and otherwise its statement restarts."""
+    metrics = cluster.get_metrics("query-0")
+    return sum(metrics.get(f"waterline_query_{name}_total", 0) for name in ("spilled_joins", "spilling_retries"))
 
 
 def test_self_join_of_stored_strings_spills(cluster: Cluster, is_full_size: bool) -> None:
@@ -129,11 +135,11 @@ def test_self_join_of_stored_strings_spills(cluster: Cluster, is_full_size: bool
         f"FROM generate_series(1, {row_count}) AS id"
     )
     cluster.tier()
-    retry_count = cluster.get_metrics("query-0").get("waterline_query_spilling_retries_total", 0)
+    spill_count = count_spills(cluster)
     assert cluster.query("SELECT count(*) FROM digests JOIN digests AS other USING (digest)", "query-server") == [
         (row_count,)
     ]
-    assert cluster.get_metrics("query-0")["waterline_query_spilling_retries_total"] > retry_count
+    assert count_spills(cluster) > spill_count
 
 
 def count_running_statements(cluster: Cluster) -> float:

@@ -59,6 +59,7 @@ fn build_node_config(config: &ClusterConfig, data_directory: &Path) -> Result<No
         memory_budget: get_default_memory_budget(),
         standby: false,
         injected_latency_ms: 0,
+        aggregate_cache: None,
         postgres_settings: cluster_settings.chain(["log_min_messages = fatal".to_owned()]).collect(),
     })
 }

@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use datafusion::common::resources_err;
 use datafusion::error::Result;
 
-use crate::guard::count_string_bytes;
+use waterline_scalar::count_string_bytes;
 
 /// Smaller batches would make the narrow rows of the same statement too slow.
 const MIN_BATCH_ROW_COUNT: usize = 8;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::take;
-use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -23,8 +23,13 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use datafusion::scalar::ScalarValue;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use waterline_scalar::count_string_bytes;
 
 use crate::batch_size::{BatchLimit, BatchMeter, OutputTotals, count_batch_string_bytes, slice_batch};
+use crate::engine::SPILLING_PARTITION_COUNT;
+use crate::joins::{can_spill_join, execute_spilling_join};
+use crate::operator::Batches;
 use crate::window_strings::WindowStrings;
 
 const YIELD_INTERVAL: Duration = Duration::from_millis(10);
@@ -43,6 +48,8 @@ enum Guard {
     Yield,
     /// Cuts the probe side of a join into slices, and yields between them. The join may reject all its candidates.
     Slice,
+    /// Lets a hash join spill. The semaphore limits the partitions that sort at once.
+    Spill(Arc<Semaphore>),
     /// Reserves memory for the input rows of a window operator, until `CountRows` has seen them in its output.
     Reserve(RowCounts),
     CountRows(RowCounts),
@@ -84,7 +91,8 @@ pub fn add_guards(plan: Arc<dyn ExecutionPlan>, batch_limit: &Arc<BatchLimit>) -
         let is_string = |field: &FieldRef| matches!(field.data_type(), DataType::Utf8View | DataType::BinaryView);
         let has_strings = node.name() != "UnorderedExec" && node.schema().fields().iter().any(is_string);
         let size_guard = has_strings.then(|| Guard::LimitBytes(batch_limit.clone(), Arc::default()));
-        Ok(Transformed::yes(size_guard.into_iter().chain(output_guard).fold(node, wrap_plan)))
+        let spill_guard = can_spill_join(&node).then(|| Guard::Spill(Semaphore::new(SPILLING_PARTITION_COUNT).into()));
+        Ok(Transformed::yes(spill_guard.into_iter().chain(size_guard).chain(output_guard).fold(node, wrap_plan)))
     };
     Ok(plan.transform_up(guard_node)?.data)
 }
@@ -110,8 +118,15 @@ fn split_batches(
     input.map_ok(split_batch).try_flatten()
 }
 
+/// See [`Guard::Slice`].
+pub fn slice_probe_batches(input: Batches) -> Batches {
+    let rest = RecordBatch::new_empty(Schema::empty().into());
+    let slicer = Slicer { input, rest, row_count: FIRST_SLICE_ROW_COUNT, returned_at: Instant::now() };
+    yield_periodically(stream::try_unfold(slicer, Slicer::take_slice)).boxed()
+}
+
 struct Slicer {
-    input: SendableRecordBatchStream,
+    input: Batches,
     rest: RecordBatch,
     row_count: usize,
     returned_at: Instant,
@@ -136,16 +151,7 @@ impl Slicer {
     }
 }
 
-/// Counts a string once for each row that refers to it.
-pub fn count_string_bytes(array: &ArrayRef) -> usize {
-    match array.data_type() {
-        DataType::Utf8View => array.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => array.as_binary_view().total_buffer_bytes_used(),
-        _ => 0,
-    }
-}
-
-fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
+pub fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
     let compact_array = |array: &ArrayRef| -> Result<ArrayRef> {
         Ok(match array.data_type() {
             _ if count_string_bytes(array) > array.get_buffer_memory_size() => array.clone(),
@@ -194,7 +200,8 @@ struct GuardExec {
 
 impl DisplayAs for GuardExec {
     fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "GuardExec: {:?}", self.guard)
+        let description = format!("{:?}", self.guard);
+        write!(formatter, "GuardExec: {}", description.split_once('(').map_or(&*description, |(variant, _)| variant))
     }
 }
 
@@ -223,16 +230,15 @@ impl ExecutionPlan for GuardExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let input = execute_plan(&self.input, partition, context.clone())?;
+        let input = match &self.guard {
+            Guard::Spill(slots) => execute_spilling_join(&self.input, partition, context.clone(), slots.clone())?,
+            _ => execute_plan(&self.input, partition, context.clone())?,
+        };
         let config = context.session_config();
         let batch_row_count = config.batch_size();
         let batches = match self.guard.clone() {
-            Guard::Yield => input.boxed(),
-            Guard::Slice => {
-                let rest = RecordBatch::new_empty(self.schema());
-                let slicer = Slicer { input, rest, row_count: FIRST_SLICE_ROW_COUNT, returned_at: Instant::now() };
-                stream::try_unfold(slicer, Slicer::take_slice).boxed()
-            }
+            Guard::Yield | Guard::Spill(_) => input.boxed(),
+            Guard::Slice => slice_probe_batches(input.boxed()),
             Guard::Reserve(row_counts) => {
                 let reservation = MemoryConsumer::new("a window function").register(context.memory_pool());
                 let mut reserved_row_count = 0;

@@ -64,9 +64,10 @@ fn convert_comparison(table: &TableDescriptor, column: &Expr, operator: Operator
 
 /// Accepts only a literal of exactly the column's type, so that no scale or unit needs converting.
 fn convert_scalar(column_type: ColumnType, value: &ScalarValue) -> Option<Scalar> {
-    if value.data_type() != get_arrow_type(column_type) {
-        return None;
-    }
+    convert_literal(value).filter(|_| value.data_type() == get_arrow_type(column_type))
+}
+
+pub fn convert_literal(value: &ScalarValue) -> Option<Scalar> {
     Some(match value {
         ScalarValue::Int32(value) | ScalarValue::Date32(value) => Scalar::Int((*value)?.into()),
         ScalarValue::Int64(value)

@@ -4,49 +4,41 @@
 //! exchanges that they seem to make unnecessary. Some of those derivations are false. Here an operator sees only the
 //! properties of the exchange and the sort that were added for it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::common::JoinType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::physical_expr::{Distribution, LexOrdering};
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
-use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
+use datafusion::prelude::SessionConfig;
 
+use crate::operator::Plan;
 use crate::unordered::hide_properties;
 
-type Plan = Arc<dyn ExecutionPlan>;
-
 /// Must be the last rule. A sort yields one partition, which the limits and projections above it keep in order.
-#[derive(Debug)]
-pub struct EnforceRequirements;
+pub fn enforce_requirements(plan: Plan, config: &ConfigOptions) -> Result<Plan> {
+    let enforce_node = |node: Plan| match node.downcast_ref::<SortExec>() {
+        Some(sort) => Ok(Transformed::yes(build_parallel_sort(sort, config))),
+        None => {
+            let node = distribute_inputs(replace_cross_join(node, config)?, config.execution.target_partitions)?;
+            sort_inputs(node).map(Transformed::yes)
+        }
+    };
+    Ok(plan.transform_up(enforce_node)?.data)
+}
 
-impl PhysicalOptimizerRule for EnforceRequirements {
-    fn optimize(&self, plan: Plan, config: &ConfigOptions) -> Result<Plan> {
-        let enforce_node = |node: Plan| match node.downcast_ref::<SortExec>() {
-            Some(sort) => Ok(Transformed::yes(build_parallel_sort(sort, config))),
-            None => {
-                let node = distribute_inputs(replace_cross_join(node, config)?, config.execution.target_partitions)?;
-                sort_inputs(node).map(Transformed::yes)
-            }
-        };
-        Ok(plan.transform_up(enforce_node)?.data)
-    }
-
-    fn name(&self) -> &str {
-        "EnforceRequirements"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
+/// For a subplan that runs in one partition.
+pub fn enforce_serial_requirements(plan: Plan) -> Result<Plan> {
+    static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| SessionConfig::new().with_target_partitions(1));
+    enforce_requirements(plan, CONFIG.options())
 }
 
 fn sort_partitions(input: Plan, ordering: LexOrdering) -> SortExec {

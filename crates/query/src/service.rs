@@ -222,7 +222,7 @@ impl FlightSqlService for QueryService {
         match &*action.r#type {
             RUN_ACTION => return offload::run_statement(&self.engine, &action.body).await.map(Response::new),
             PROBE_ACTION => offload::check_health(&self.engine).await.map_err(convert_to_status)?,
-            _ => self.engine.snapshots.drop_cached_pages(),
+            _ => self.engine.drop_caches(),
         }
         Ok(Response::new(stream::empty().boxed()))
     }

@@ -5,11 +5,11 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewBuilder, BooleanBuilder, FixedSizeBinaryBuilder, PrimitiveBuilder,
-    StringViewArray, StringViewBuilder,
+    Array, ArrayRef, AsArray, BinaryViewBuilder, BooleanBuilder, FixedSizeBinaryBuilder, NullBufferBuilder,
+    PrimitiveArray, StringViewArray, StringViewBuilder,
 };
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{ArrowPrimitiveType, IntervalMonthDayNanoType};
+use arrow::datatypes::{ArrowPrimitiveType, BinaryViewType, ByteViewType, IntervalMonthDayNanoType, StringViewType};
 
 use crate::interval::Interval;
 use crate::numeric::Numeric;
@@ -138,7 +138,7 @@ impl<Value: Parse + 'static> Reader for Parsed<Value> {
 }
 
 pub(crate) mod readers {
-    use arrow::array::{BinaryViewArray, BooleanArray, FixedSizeBinaryArray, PrimitiveArray};
+    use arrow::array::{BinaryViewArray, BooleanArray, FixedSizeBinaryArray};
     use arrow::datatypes::*;
 
     use super::*;
@@ -209,18 +209,40 @@ pub(crate) mod readers {
     }
 }
 
+/// Unlike Arrow's builder, it does no work for validity until a value is NULL.
+pub(crate) struct PrimitiveBuilder<ArrowType: ArrowPrimitiveType> {
+    values: Vec<ArrowType::Native>,
+    /// Ends at the last NULL.
+    validity: NullBufferBuilder,
+}
+
 impl<ArrowType: ArrowPrimitiveType> Builder for PrimitiveBuilder<ArrowType> {
+    #[inline]
     fn with_row_capacity(row_count: usize) -> Self {
-        Self::with_capacity(row_count)
+        Self { values: Vec::with_capacity(row_count), validity: NullBufferBuilder::new(row_count) }
     }
 
+    #[inline]
     fn push_null(&mut self) {
-        self.append_null();
+        self.validity.append_n_non_nulls(self.values.len() - self.validity.len());
+        self.validity.append_null();
+        self.values.push(Default::default());
     }
 
     fn finish_array(mut self, result_type: Type) -> ArrayRef {
-        Arc::new(self.finish().with_data_type(result_type.to_arrow_type()))
+        self.validity.append_n_non_nulls(self.values.len() - self.validity.len());
+        let array = PrimitiveArray::<ArrowType>::new(self.values.into(), self.validity.finish());
+        Arc::new(array.with_data_type(result_type.to_arrow_type()))
     }
+}
+
+/// Counts a string that is not inline once for each row that refers to it.
+pub fn count_string_bytes(array: &ArrayRef) -> usize {
+    fn count_view_bytes<T: ByteViewType>(array: &ArrayRef) -> usize {
+        let views = array.as_byte_view_opt::<T>().filter(|views| !views.data_buffers().is_empty());
+        views.map_or(0, |views| views.total_buffer_bytes_used())
+    }
+    count_view_bytes::<StringViewType>(array) + count_view_bytes::<BinaryViewType>(array)
 }
 
 macro_rules! implement_builder {
@@ -306,14 +328,14 @@ macro_rules! implement_push {
     };
     ($($native:ty),+) => {$(
         implement_push!([T: ArrowPrimitiveType<Native = $native>] PrimitiveBuilder<T>, |builder, value: $native| {
-            builder.append_value(value)
+            builder.values.push(value)
         });
     )+};
 }
 
 implement_push!(i32, i64, i128, f32, f64);
 implement_push!([] PrimitiveBuilder<IntervalMonthDayNanoType>, |builder, value: Interval| {
-    builder.append_value(value.into())
+    builder.values.push(value.into())
 });
 implement_push!([] BooleanBuilder, |builder, value: bool| builder.append_value(value));
 implement_push!([] BinaryViewBuilder, |builder, value: Vec<u8>| builder.append_value(value));

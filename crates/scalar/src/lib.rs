@@ -6,12 +6,15 @@
 pub mod calendar;
 pub mod datetime;
 mod datetime_template;
+pub mod decimal;
 mod error;
 mod float;
 mod functions;
+pub mod integer_filter;
 pub mod interval;
 mod json;
 mod kernel;
+mod monotonic;
 mod number_template;
 pub mod numeric;
 mod pattern;
@@ -22,7 +25,7 @@ mod types;
 
 pub use error::{Error, ErrorKind, Result};
 pub use functions::{convert_to_wide_decimals, find_function, find_zoned_function, list_overloads};
-pub use kernel::{Call, Function};
+pub use kernel::{Call, Function, count_string_bytes};
 pub use reducers::{Reducer, create_reducer};
 pub use time_zone::SessionZone;
 pub use types::{Bounds, Category, MAX_DECIMAL_PRECISION, Type};

@@ -33,6 +33,7 @@ use self::collation::Collations;
 pub use self::expression::resolve_type_name;
 use self::limits::Budget;
 use self::parameters::ParameterTypes;
+pub use self::plan::has_columns;
 use self::relation::{CommonTable, SharedPlans};
 use self::results::{ResultColumns, ResultFormat};
 use self::scope::Scope;

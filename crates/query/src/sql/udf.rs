@@ -35,6 +35,40 @@ pub fn build_call(function: &'static Function, arguments: Vec<Expr>, result_type
     ScalarUDF::from(ScalarFunction { function, result_type }).call(arguments)
 }
 
+/// Returns the name, the result type and the arguments of an expression from [`build_call`].
+pub fn get_call(expression: &Expr) -> Option<(&'static str, Type, &[Expr])> {
+    let Expr::ScalarFunction(call) = expression else { return None };
+    let function = (&**call.func.inner() as &dyn std::any::Any).downcast_ref::<ScalarFunction>()?;
+    Some((function.function.names[0], function.result_type, &call.args))
+}
+
+/// Has a `Decimal256` result, which is the Arrow type of no SQL type.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct WideProduct(DataType);
+
+pub fn build_wide_product(left: Expr, right: Expr, result_type: DataType) -> Expr {
+    ScalarUDF::from(WideProduct(result_type)).call(vec![left, right])
+}
+
+impl ScalarUDFImpl for WideProduct {
+    fn name(&self) -> &str {
+        "$wide_product"
+    }
+
+    fn signature(&self) -> &Signature {
+        &SIGNATURE
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.0.clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let [left, right] = [0, 1].map(|index| call.args[index].to_array(call.number_rows));
+        Ok(waterline_scalar::decimal::multiply_widening(&left?, &right?, self.0.clone())?.into())
+    }
+}
+
 /// Returns whether evaluating `expression` may raise an error.
 pub fn is_fallible(expression: &Expr) -> bool {
     expression.exists(|term| Ok(matches!(term, Expr::ScalarFunction(_)))).expect("the visitor does not fail")
@@ -73,9 +107,11 @@ impl ScalarUDFImpl for ScalarFunction {
         if arguments.iter().any(|argument| argument.data_type().is_null()) {
             return datafusion::common::exec_err!("{} has an untyped argument", self.name());
         }
-        let kernel = self.function.kernel.expect("resolution refuses an overload without a kernel");
-        let result =
-            kernel(&Call { arguments: &arguments, row_count: call.number_rows, result_type: self.result_type });
+        let result = self.function.evaluate_call(&Call {
+            arguments: &arguments,
+            row_count: call.number_rows,
+            result_type: self.result_type,
+        });
         result.map(ColumnarValue::Array).map_err(wrap_error)
     }
 }

@@ -91,6 +91,7 @@ define_functions! {
     "$decimal+"(left: Mantissa, right: Mantissa) -> Mantissa = check_result(left.checked_add(right), Type::NUMERIC)?;
     "$decimal-"(left: Mantissa, right: Mantissa) -> Mantissa = check_result(left.checked_sub(right), Type::NUMERIC)?;
     "$decimal*"(left: Mantissa, right: Mantissa) -> Mantissa = check_result(left.checked_mul(right), Type::NUMERIC)?;
+    "$decimal_round"(mantissa: Mantissa, divisor: Int8) -> Mantissa = crate::decimal::divide_rounding(mantissa, divisor);
 
     "$is_single_row"(row_count: Int8) -> Bool = match row_count {
         0 | 1 => row_count == 1,

@@ -14,12 +14,13 @@ use pg_query::protobuf::FuncCall;
 use waterline_scalar::{Bounds, Category, Type, bail};
 
 use super::casts::resolve_unknown;
-use super::decimals::generalize_decimal;
+use super::decimal_sums::{convert_product, multiply_widening, split_display_scale};
+use super::decimals::{build_decimal_constant, generalize_decimal};
 use super::windows::WindowSpecification;
 use crate::engine::Strategy;
 use crate::sql::syntax::{expect_node, get_child};
 use crate::sql::udf::Reduction;
-use crate::sql::value::{Value, build_case, call_exact};
+use crate::sql::value::{Value, build_case, call_exact, call_typed};
 use crate::sql::{Binder, Result};
 
 pub const AGGREGATE_NAMES: [&str; 18] = [
@@ -285,15 +286,26 @@ impl Binder<'_> {
             .sql_type
             .get_bounds()
             .map(|own| Bounds::new(own.get_precision() - own.scale + SUM_DIGIT_COUNT, own.scale));
+        if let (Type::Numeric(Some(own)), None) = (value.sql_type, window)
+            && let Some([decimal, scale]) = split_display_scale(&value.expression, own)
+        {
+            // A sum has the greatest display scale of its terms.
+            let sum = generalize_decimal(self.build_sum(decimal, None)?)?;
+            return call_typed("round", [sum, self.build_aggregate("max", scale, None)?], Type::Numeric(bounds));
+        }
+        let wide_term = match value.sql_type {
+            Type::Decimal(own) if own.get_precision() > MAX_NARROW_SUM_PRECISION => {
+                multiply_widening(value.clone(), build_decimal_constant(1, Bounds::new(1, 0)))
+            }
+            Type::Numeric(_) => convert_product(&value.expression),
+            _ => None,
+        };
         let mut add_sum = |argument| self.aggregate_expression(sum::sum_udaf(), argument, window);
+        if let Some(term) = wide_term {
+            return Ok(Value::new(cast(add_sum(term), DataType::Utf8View), Type::Numeric(bounds)));
+        }
         match (value.sql_type, bounds) {
-            (Type::Decimal(own), Some(bounds)) if own.get_precision() <= MAX_NARROW_SUM_PRECISION => {
-                Ok(Value::new(add_sum(value.expression), Type::Decimal(bounds)))
-            }
-            (Type::Decimal(own), _) => {
-                let sum = add_sum(cast(value.expression, DataType::Decimal256(66, own.scale as i8)));
-                Ok(Value::new(cast(sum, DataType::Utf8View), Type::Numeric(bounds)))
-            }
+            (Type::Decimal(_), Some(bounds)) => Ok(Value::new(add_sum(value.expression), Type::Decimal(bounds))),
             (Type::Int2, _) => Ok(Value::new(add_sum(cast(value.expression, DataType::Int64)), Type::Int8)),
             (sql_type @ (Type::Int4 | Type::Int8), _) => {
                 let value = self.cast_value(value, Type::NUMERIC)?;

@@ -78,6 +78,19 @@ pub fn apply_exact_operator(operator: &str, left: Value, right: Value) -> Result
     call_typed(operator, [generalize_decimal(left)?, generalize_decimal(right)?], Type::Numeric(bounds))
 }
 
+/// Returns `round(arguments)` as a `Type::Decimal`, if it drops 1 to 18 fractional digits of one.
+pub fn round_decimal(arguments: &[Value]) -> Option<Result<Value>> {
+    let Type::Decimal(source) = arguments[0].sql_type else { return None };
+    let scale = match arguments.get(1).map(Value::get_constant) {
+        None => 0,
+        Some(Some(&ScalarValue::Int32(Some(scale)))) => u32::try_from(scale).ok()?,
+        _ => return None,
+    };
+    let divisor = 10i64.checked_pow(source.scale.checked_sub(scale)?).filter(|&divisor| divisor > 1)?;
+    let result_type = Type::Decimal(Bounds::new(source.integer_digits + 1, scale));
+    Some(call_typed("$decimal_round", [arguments[0].clone(), Value::from_int8(divisor)], result_type))
+}
+
 /// Casts a numeric to `numeric(precision, scale)`.
 pub fn apply_numeric_modifier(value: Value, precision: i32, scale: i32) -> Result<Value> {
     let bounds = Bounds::new((precision - scale).max(0) as u32, scale.max(0) as u32);

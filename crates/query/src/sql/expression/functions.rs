@@ -3,7 +3,7 @@
 use pg_query::protobuf::FuncCall;
 use waterline_scalar::{Category, Function, Type, bail, list_overloads};
 
-use super::decimals::{estimate_result_bounds, generalize_decimal};
+use super::decimals::{estimate_result_bounds, generalize_decimal, round_decimal};
 use crate::sql::collation::Collation;
 use crate::sql::syntax::get_object_name;
 use crate::sql::value::{Value, apply_function, call_exact};
@@ -102,6 +102,11 @@ impl Binder<'_> {
             let kind = if name.starts_with(char::is_alphabetic) { "function" } else { "operator" };
             bail!(Unsupported, "the {kind} {name}({})", self.describe_types(&arguments));
         };
+        if name == "round"
+            && let Some(rounded) = round_decimal(&arguments)
+        {
+            return rounded;
+        }
         let collation =
             if matches!(name, "lower" | "upper" | "initcap") { Collation::CaseRules } else { Collation::ByteEquality };
         let mut converted = Vec::new();

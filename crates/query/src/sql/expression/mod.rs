@@ -5,6 +5,7 @@ mod casts;
 mod comparisons;
 mod conditionals;
 mod constants;
+mod decimal_sums;
 mod decimals;
 mod enums;
 mod functions;
