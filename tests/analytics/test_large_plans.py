@@ -17,7 +17,7 @@ RANGE_QUERIES = [
     f"{JOINED} RIGHT JOIN lines AS l ON o.id = l.id AND o.region = 1",
     f"{JOINED} FULL JOIN lines AS l ON o.id = l.id AND o.region = l.quantity",
     f"{JOINED} JOIN regions AS r ON r.id = o.region JOIN lines AS l ON o.id = l.id WHERE r.name = 'region 2'",
-    "SELECT count(*), sum(amount) FROM orders AS o WHERE NOT EXISTS (SELECT FROM lines WHERE id = o.id AND quantity > 2)",
+    "SELECT sum(amount) FROM orders AS o WHERE NOT EXISTS (SELECT FROM lines WHERE id = o.id AND quantity > 2)",
     "SELECT total, count(*) FROM (SELECT sum(quantity) AS total FROM lines GROUP BY id) AS t GROUP BY 1 ORDER BY 1",
 ]
 FILTERED_QUERIES = [

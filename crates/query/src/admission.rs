@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -20,6 +21,7 @@ const MAX_SHORT_ROW_COUNT: f64 = 500_000.0;
 const ADMITTED_POOL_DIVISOR: usize = 2;
 /// A short statement that has returned no row after this time becomes a long one.
 const SHORT_STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_REMEMBERED_STATEMENT_COUNT: usize = 4096;
 
 struct Queue {
     shares: Semaphore,
@@ -66,12 +68,19 @@ pub struct Admission {
     short_queue: Queue,
     long_queue: Queue,
     share_bytes: f64,
+    /// The hashes of the statements whose last run was short, whatever their estimates.
+    short_statements: Cache<u64, ()>,
 }
 
 impl Admission {
     pub fn new(pool_bytes: usize, short_runtime: Handle, long_runtime: Handle) -> Self {
         let share_bytes = (pool_bytes / ADMITTED_POOL_DIVISOR / SHARE_COUNT) as f64;
-        Self { short_queue: Queue::new(short_runtime), long_queue: Queue::new(long_runtime), share_bytes }
+        Self {
+            short_queue: Queue::new(short_runtime),
+            long_queue: Queue::new(long_runtime),
+            share_bytes,
+            short_statements: Cache::new(MAX_REMEMBERED_STATEMENT_COUNT),
+        }
     }
 
     pub async fn admit_statement(&self, cost: &Cost) -> Permit<'_> {
@@ -96,6 +105,18 @@ impl Admission {
             *permit = self.long_queue.count_start(self.long_queue.shares.try_acquire().ok()?, false);
         }
         Some(work.await)
+    }
+
+    pub fn record_run(&self, statement_hash: u64, reads_only_cache: bool, duration: Duration) {
+        if reads_only_cache && duration < SHORT_STATEMENT_TIMEOUT / 4 {
+            self.short_statements.insert(statement_hash, ());
+        } else {
+            self.short_statements.remove(&statement_hash);
+        }
+    }
+
+    pub fn was_short(&self, statement_hash: u64) -> bool {
+        self.short_statements.get(&statement_hash).is_some()
     }
 
     pub fn describe_bottleneck(&self) -> Option<String> {

@@ -8,14 +8,21 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use datafusion::common::resources_err;
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 
-use waterline_scalar::count_string_bytes;
+use waterline_scalar::{count_string_bytes, text_budget};
 
 /// Smaller batches would make the narrow rows of the same statement too slow.
-const MIN_BATCH_ROW_COUNT: usize = 8;
+pub const MIN_BATCH_ROW_COUNT: usize = 8;
 /// A restart aims at this share of the limit, since a merge holds several batches of each sorted run.
 const TARGET_DIVISOR: usize = 32;
+
+/// Returns a smaller batch size, if `error` says that functions built too much text for batches of `batch_row_count`.
+pub fn reduce_after_error(error: &DataFusionError, batch_row_count: usize) -> Option<usize> {
+    let is_text_limit = matches!(error.find_root(), DataFusionError::External(cause) if cause.to_string().ends_with(text_budget::EXCEEDED_MESSAGE));
+    (is_text_limit && batch_row_count > MIN_BATCH_ROW_COUNT)
+        .then(|| MIN_BATCH_ROW_COUNT.max(batch_row_count / TARGET_DIVISOR))
+}
 
 /// Belongs to one attempt at a statement.
 #[derive(Debug)]

@@ -27,7 +27,7 @@ use tokio::sync::Semaphore;
 use waterline_scalar::count_string_bytes;
 
 use crate::batch_size::{BatchLimit, BatchMeter, OutputTotals, count_batch_string_bytes, slice_batch};
-use crate::engine::SPILLING_PARTITION_COUNT;
+use crate::engine::{SPILLING_BATCH_ROW_COUNT, SPILLING_PARTITION_COUNT};
 use crate::joins::{can_spill_join, execute_spilling_join};
 use crate::operator::Batches;
 use crate::window_strings::WindowStrings;
@@ -44,7 +44,7 @@ type RowCounts = Arc<[AtomicUsize]>;
 
 #[derive(Clone, Debug)]
 enum Guard {
-    /// Yields between batches.
+    /// Yields between batches. After a restart for wide rows, also cuts them to the batch size.
     Yield,
     /// Cuts the probe side of a join into slices, and yields between them. The join may reject all its candidates.
     Slice,
@@ -88,7 +88,12 @@ pub fn add_guards(plan: Arc<dyn ExecutionPlan>, batch_limit: &Arc<BatchLimit>) -
             children[index] = wrap_plan(children[index].clone(), guard);
         }
         let node = replace_children_if_necessary(node, children)?;
-        let is_string = |field: &FieldRef| matches!(field.data_type(), DataType::Utf8View | DataType::BinaryView);
+        let is_string = |field: &FieldRef| {
+            matches!(
+                field.data_type(),
+                DataType::Utf8View | DataType::BinaryView | DataType::LargeUtf8 | DataType::LargeBinary
+            )
+        };
         let has_strings = node.name() != "UnorderedExec" && node.schema().fields().iter().any(is_string);
         let size_guard = has_strings.then(|| Guard::LimitBytes(batch_limit.clone(), Arc::default()));
         let spill_guard = can_spill_join(&node).then(|| Guard::Spill(Semaphore::new(SPILLING_PARTITION_COUNT).into()));
@@ -237,6 +242,9 @@ impl ExecutionPlan for GuardExec {
         let config = context.session_config();
         let batch_row_count = config.batch_size();
         let batches = match self.guard.clone() {
+            Guard::Yield if batch_row_count < SPILLING_BATCH_ROW_COUNT => {
+                split_batches(input, move |_| batch_row_count).boxed()
+            }
             Guard::Yield | Guard::Spill(_) => input.boxed(),
             Guard::Slice => slice_probe_batches(input.boxed()),
             Guard::Reserve(row_counts) => {

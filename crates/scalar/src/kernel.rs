@@ -13,6 +13,7 @@ use arrow::datatypes::{ArrowPrimitiveType, BinaryViewType, ByteViewType, Interva
 
 use crate::interval::Interval;
 use crate::numeric::Numeric;
+use crate::text_budget::TextReservation;
 use crate::{Result, Type, bail};
 
 /// The most text that one function call produces for one batch of rows.
@@ -242,7 +243,11 @@ pub fn count_string_bytes(array: &ArrayRef) -> usize {
         let views = array.as_byte_view_opt::<T>().filter(|views| !views.data_buffers().is_empty());
         views.map_or(0, |views| views.total_buffer_bytes_used())
     }
-    count_view_bytes::<StringViewType>(array) + count_view_bytes::<BinaryViewType>(array)
+    let offsets = array.as_string_opt::<i64>().map(|texts| texts.value_offsets());
+    match offsets.or(array.as_binary_opt::<i64>().map(|values| values.value_offsets())) {
+        Some(offsets) => (offsets[array.len()] - offsets[0]) as usize,
+        None => count_view_bytes::<StringViewType>(array) + count_view_bytes::<BinaryViewType>(array),
+    }
 }
 
 macro_rules! implement_builder {
@@ -266,12 +271,14 @@ macro_rules! implement_builder {
 pub(crate) struct TextBuilder {
     values: StringViewBuilder,
     byte_count: usize,
+    reservation: TextReservation,
     buffer: String,
 }
 
 impl TextBuilder {
     fn push_text(&mut self, text: &str) -> Result<()> {
         self.byte_count += text.len();
+        self.reservation.grow_to(self.byte_count)?;
         check_output_size(self.byte_count)?;
         self.values.append_value(text);
         Ok(())
@@ -299,7 +306,12 @@ implement_builder!(BinaryViewBuilder, |row_count| Self::with_capacity(row_count)
 implement_builder!(FixedSizeBinaryBuilder, |row_count| Self::with_capacity(row_count, 16));
 implement_builder!(
     TextBuilder,
-    |row_count| Self { values: StringViewBuilder::with_capacity(row_count), byte_count: 0, buffer: String::new() },
+    |row_count| Self {
+        values: StringViewBuilder::with_capacity(row_count),
+        byte_count: 0,
+        reservation: Default::default(),
+        buffer: String::new()
+    },
     values
 );
 

@@ -20,6 +20,7 @@ pub mod numeric;
 mod pattern;
 mod reducers;
 mod text;
+pub mod text_budget;
 mod time_zone;
 mod types;
 

@@ -4,10 +4,6 @@ import pytest
 
 from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
-XFAIL_REASON = (
-    "other: A function that builds wide text, or a `string_agg` whose results do not fit, takes the query server past "
-    "its `memory_budget` before it is refused (2.5 GiB instead of 512 MiB)."
-)
 FUNCTION = "SELECT sum(length(repeat(body, 1000))) FROM orders"
 AGGREGATE = "SELECT length(string_agg(body, '')) FROM orders GROUP BY id % 3"
 
@@ -21,11 +17,10 @@ def check_peak_memory(start_cluster, sql: str, body_bytes: int) -> None:
     try:
         assert cluster.query(sql, "query-server")
     except Exception as error:
-        assert "ResourceExhausted" in str(error)
+        assert sql == AGGREGATE and "ResourceExhausted" in str(error)
     assert get_peak_mib(cluster, "query-0") <= 512
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=True)
 @pytest.mark.parametrize("sql, body_bytes", [(FUNCTION, 100), (AGGREGATE, 100_000)])
 def test_wide_result_fits_the_budget(start_cluster, sql: str, body_bytes: int) -> None:
     check_peak_memory(start_cluster, sql, body_bytes)

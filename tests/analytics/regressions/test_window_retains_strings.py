@@ -1,14 +1,8 @@
 """A window function whose frame ends at the current row must release the text of the rows that it has returned."""
 
-import pytest
-
 from analytics.regressions.test_string_result_exceeds_memory_budget import check_peak_memory
 from harness import Cluster
 
-XFAIL_REASON = (
-    "other: A window function on the query server keeps its text argument, as in `lag(body)`, for all rows that it "
-    "has read, beyond `memory_budget` (950 MiB instead of 512 for 900 MB of text)."
-)
 RANKING = "SELECT max(position) FROM (SELECT rank() OVER (ORDER BY body || id::text) AS position FROM orders) AS ranks"
 
 
@@ -16,7 +10,6 @@ def test_ranking_of_wide_rows_fits_the_budget(start_cluster) -> None:
     check_peak_memory(start_cluster, RANKING, 100_000)
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=True)
 def test_wide_argument_fits_the_budget(start_cluster) -> None:
     sql = "SELECT max(length(previous)) FROM (SELECT lag(label) OVER (ORDER BY label) AS previous FROM {}) AS pairs"
     check_peak_memory(start_cluster, sql.format("(SELECT body || id::text AS label FROM orders) AS labels"), 100_000)

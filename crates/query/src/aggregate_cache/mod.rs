@@ -133,6 +133,10 @@ impl AggregateCache {
     }
 }
 
+pub fn is_cached_aggregate(plan: &Plan) -> bool {
+    CachedAggregate::from_plan(plan).is_some()
+}
+
 #[derive(Clone)]
 struct CachedAggregate {
     cache: Arc<AggregateCache>,

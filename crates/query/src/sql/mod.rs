@@ -13,6 +13,7 @@ mod plan;
 mod relation;
 pub mod results;
 mod scope;
+mod string_agg;
 mod syntax;
 mod udf;
 mod value;

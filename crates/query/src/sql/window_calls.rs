@@ -4,13 +4,18 @@
 //! composed of several calls. Each operator sorts its input, and two sorts order peers differently, so such calls share
 //! an operator.
 
+use arrow::datatypes::DataType;
 use datafusion::logical_expr::expr::WindowFunctionParams;
-use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, Window};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, SortExpr, Window, cast};
 
 use super::limits::check_plan_size;
-use super::plan::{define_column, project_sort_keys};
+use super::plan::{append_columns, create_column, define_column, project_sort_keys};
 use super::scope::Deferred;
 use super::{Binder, Result};
+
+/// DataFusion's own functions, which accept every string type.
+const COPYING_FUNCTION_NAMES: [&str; 8] =
+    ["lag", "lead", "first_value", "last_value", "nth_value", "count", "min", "max"];
 
 #[derive(Clone)]
 pub struct WindowCall {
@@ -53,6 +58,33 @@ impl WindowCall {
     }
 }
 
+/// The operator concatenates its arguments and results with those that it still needs, and a concatenation of views
+/// keeps every buffer of both sides. So strings pass through it in types whose concatenation is a copy.
+fn build_window(input: LogicalPlan, mut windows: Vec<WindowCall>) -> Result<LogicalPlan> {
+    let (mut arguments, mut results) = (Vec::new(), Vec::new());
+    for WindowCall { column, call, .. } in &mut windows {
+        let result_type = call.get_type(input.schema())?;
+        let Expr::WindowFunction(function) = call else { unreachable!("{call} is not a window function") };
+        if !COPYING_FUNCTION_NAMES.contains(&function.fun.name()) {
+            continue;
+        }
+        let argument = &mut function.params.args[0];
+        let copied_type = match argument.get_type(input.schema())? {
+            DataType::Utf8View => DataType::LargeUtf8,
+            DataType::BinaryView => DataType::LargeBinary,
+            _ => continue,
+        };
+        *argument = cast(argument.clone(), copied_type);
+        arguments.push(argument);
+        let result_column = std::mem::replace(column, create_column("copied"));
+        results.push(define_column(&result_column, cast(column.clone(), result_type)));
+    }
+    let input = project_sort_keys(input, arguments.into_iter())?;
+    let calls = windows.into_iter().map(|window| define_column(&window.column, window.call)).collect();
+    let plan = LogicalPlan::Window(Window::try_new(calls, input.into())?);
+    if results.is_empty() { Ok(plan) } else { append_columns(plan, results) }
+}
+
 impl Binder<'_> {
     /// Adds an operator for `first`, and for the deferred calls that have its window.
     pub(super) fn apply_window(&mut self, first: WindowCall) -> Result<()> {
@@ -83,8 +115,7 @@ impl Binder<'_> {
             parameters.partition_by.iter_mut().chain(parameters.order_by.iter_mut().map(|key| &mut key.expr))
         });
         self.update_plan(|plan| project_sort_keys(plan, keys))?;
-        let calls = windows.into_iter().map(|window| define_column(&window.column, window.call)).collect();
-        self.update_plan(|plan| Ok(LogicalPlan::Window(Window::try_new(calls, plan.into())?)))?;
+        self.update_plan(|plan| build_window(plan, windows))?;
         check_plan_size(&self.get_scope().plan)
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::functions_aggregate::{bool_and_or, count, min_max, string_agg, sum, variance};
+use datafusion::functions_aggregate::{bool_and_or, count, min_max, sum, variance};
 use datafusion::functions_window::lead_lag;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, WindowFrame, cast, lit};
@@ -18,6 +18,7 @@ use super::decimal_sums::{convert_product, multiply_widening, split_display_scal
 use super::decimals::{build_decimal_constant, generalize_decimal};
 use super::windows::WindowSpecification;
 use crate::engine::Strategy;
+use crate::sql::string_agg::create_string_agg;
 use crate::sql::syntax::{expect_node, get_child};
 use crate::sql::udf::Reduction;
 use crate::sql::value::{Value, build_case, call_exact, call_typed};
@@ -117,7 +118,7 @@ impl Binder<'_> {
             cast(call_exact("$limit_size", [value.clone()])?.expression, DataType::LargeUtf8),
             lit(ScalarValue::LargeUtf8(Some(separator.to_owned()))),
         ];
-        let column = self.add_aggregate(string_agg::string_agg_udaf(), arguments, false, ordering);
+        let column = self.add_aggregate(create_string_agg(), arguments, false, ordering);
         Ok(Value::new(cast(self.collations.derive_value(column, &[&value]).expression, DataType::Utf8View), Type::Text))
     }
 
