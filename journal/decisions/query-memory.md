@@ -1,6 +1,6 @@
 # Memory limits in the query server
 
-**Problem.** A statement must stay inside the node's budget. DataFusion's sorts and aggregates spill; its hash join does not.
+**Problem.** A statement must stay inside the node's budget. DataFusion's sorts and aggregates spill; its hash join does not. Large joins [now spill by themselves](query-joins-and-caches.md), and the restart below covers the rest.
 
 - Always using sort-merge joins would bound memory, but would sort both sides of every report. Instead a statement starts with hash
   joins, and is planned again with sort-merge joins and two partitions if it runs out of memory before its first row. Both attempts read one
