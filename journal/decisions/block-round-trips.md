@@ -41,6 +41,8 @@ A release build, as shares of the busy samples: backends 25%, the gateway's loop
 
 One client's median fell from 4.3 ms to 3.5 with early positions and to 3.0 with the deferred locks, in one run each.
 
+With unprepared statements, all changes together took the rate from 8,333, 7,696 and 8,952 to 10,254, 9,957 and 10,768. That compares f658e4c2 with a build that also has unrelated changes to the log and to admission.
+
 **Early positions** save latency and no CPU time. A position only has to be requested after the statement arrived, and the validation happens at the row cache's position, which is at least that. A position from before a wait
 for a table lock would miss the holder's commit, so the backend reports the time of the last such release.
 
