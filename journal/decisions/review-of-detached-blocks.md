@@ -21,7 +21,15 @@ update the same two rows, with `max_backends = 8`. It affects only speed, so it 
 | After, in alternating runs | 263, 324, 230 |
 | `waterline.enable_detached_blocks = off` | 919 |
 
-The cause of the remaining gap was not found. A holder still leaves the reserve backend, and one that has gone on to a follower's batch.
+A holder still lost its backend to a follower's batch, and then queued behind the row's waiters. Under that load a block now neither follows nor is followed, and one with
+row locks precedes the pool's other waiters. The two changes were measured only together: pgbench with the same clients and limit, runs of 4 s that alternate between on and off, at a load average of 150.
+
+| Commits a second | Detached, before | Detached, after | Off |
+|---|---|---|---|
+| The two updates alone | 93, 98, 64 | 91, 91, 99 | 52 to 63 |
+| With one read before them and two after | 8, 69, 115 | 130, 123, 32 | 104 to 145 |
+
+Only the second workload shows the gap. The run with 32 had 19 evictions, and its cause was not found. A holder still leaves the reserve backend, which a block without row locks can take.
 
 ## What found nothing
 

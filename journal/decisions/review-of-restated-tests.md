@@ -45,6 +45,8 @@ All were read. Only the first was also run against a broken build.
 | Waits for a leader, a replay or a counter; listings of live files; `verify --bucket-only` | The same conditions. The raised timeouts of `test_transaction_blocks.py` keep their order |
 | The partition proxy | Stricter: it also cuts the links between compute nodes |
 | Growth of GETs under load | Split into look-ups and folds, with the same limit on each |
+| Later: three attempts at a speculative insert in `reservations.rs` | Every refusal and race still has one attempt. A retry may take a lock, so the test of visibility could pass without a reservation; it now allows 10 failures in 200 inserts |
+| Later: `test_killed_load_commits_partial_task.py` | A new test that changes no other. The kill falls in a lock wait, with more input than a pipe holds, and the count and sum are exact |
 | The histories, `test_faults.py` and `test_known_faults.py` | Unchanged |
 
 The regression tests all date from that range. Those that inject faults were compared with their first versions, but only where an assertion, a fault or a wait was removed, and
