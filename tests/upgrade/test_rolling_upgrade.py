@@ -9,7 +9,7 @@ import pytest
 
 from faults.recorder import record_history
 from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, measure_longest_pause
-from harness import ENGINES, Cluster, CommandError, wait_until
+from harness import ENGINES, Cluster, CommandError, rotation, wait_until
 from harness.restore import list_log_followers
 from upgrade.releases import (
     CURRENT_RELEASE,
@@ -45,7 +45,8 @@ def restart_as_next_release(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -
 
 def test_upgrade_rollback_and_finalization_under_load_break_no_promise(start_cluster, monkeypatch):
     cluster = start_cluster(CLUSTER_SETTINGS, **CLUSTER_OPTIONS)
-    restart_as_next_release(cluster, monkeypatch)
+    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
+    rotation.restart_with_tls(cluster)
     with record_history(cluster) as recorder:
         for release in (CURRENT_RELEASE, NEXT_RELEASE):
             for name in cluster.get_node_names():
@@ -57,6 +58,11 @@ def test_upgrade_rollback_and_finalization_under_load_break_no_promise(start_clu
             recorder.wait_for_full_service()
             assert read_manifest_version(cluster) == 4
         assert "from 4 to 5" in cluster.run_command("upgrade finalize")
+        start_time = time.monotonic()
+        rotation.rotate_credential(cluster, "cluster_secret")
+        rotation.rotate_credential(cluster, "analytics_token")
+        rotation.rotate_certificate(cluster)
+        print(f"rotation: longest pause in commits {measure_longest_pause(recorder.history, start_time):.2f} s")
     assert read_manifest_version(cluster) == 5
     cluster.run_command("verify")
 

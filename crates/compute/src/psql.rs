@@ -89,7 +89,10 @@ impl PsqlClient<'_> {
             ("PGPORT", &port.to_string()),
             ("PGDATABASE", database),
             ("PGUSER", "pg_waterline_peer"),
-            ("PGPASSWORD", &derive_peer_password(self.config)),
+            (
+                "PGPASSWORD",
+                &self.config.with_current(|config| derive_peer_password(&config.credentials.cluster_secret)),
+            ),
             ("PGREQUIREAUTH", "scram-sha-256"),
             ("PGCONNECT_TIMEOUT", "5"),
             ("PGOPTIONS", SESSION_OPTIONS),

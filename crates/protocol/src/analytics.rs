@@ -83,11 +83,13 @@ impl Principal {
         if token.is_empty() {
             return None;
         }
-        if config.credentials.analytics_token.matches_token(token) {
-            return Some(Self::UNRESTRICTED);
-        }
-        let user = config.analytics.users.iter().find(|user| user.token.matches_token(token))?;
-        Some(Self { grants: Some(user.grants.as_slice().into()) })
+        config.with_current(|config| {
+            if config.credentials.iter_analytics_tokens().any(|secret| secret.matches_token(token)) {
+                return Some(Self::UNRESTRICTED);
+            }
+            let user = config.analytics.users.iter().find(|user| user.token.matches_token(token))?;
+            Some(Self { grants: Some(user.grants.as_slice().into()) })
+        })
     }
 
     pub fn can_read_all_tables(&self) -> bool {

@@ -215,8 +215,12 @@ impl FlightSqlService for QueryService {
         if ![DROP_PAGES_ACTION, PROBE_ACTION, RUN_ACTION].contains(&&*action.r#type) {
             return Err(Status::unimplemented(format!("action {:?} is not supported", action.r#type)));
         }
-        let secret = &self.engine.config.credentials.cluster_secret;
-        if !extract_token(request.metadata()).is_some_and(|token| secret.matches_token(&token)) {
+        let is_accepted = |token: String| {
+            self.engine.config.with_current(|config| {
+                config.credentials.iter_cluster_secrets().any(|secret| secret.matches_token(&token))
+            })
+        };
+        if !extract_token(request.metadata()).is_some_and(is_accepted) {
             return Err(Status::unauthenticated("the action requires credentials.cluster_secret"));
         }
         match &*action.r#type {

@@ -133,7 +133,7 @@ impl Migration {
             addresses: addresses.map(|(host, port)| (host.to_owned(), port)).collect(),
             name: plan.database.clone(),
             user: "pg_waterline_peer".to_owned(),
-            password: derive_peer_password(&config),
+            password: derive_peer_password(&config.credentials.cluster_secret),
             trusted_certificates: config.tls.as_ref().map(|tls| read_file(&tls.ca_certificate)).transpose()?,
         };
         let (source, spool) =

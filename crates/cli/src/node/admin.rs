@@ -12,6 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use metrics::gauge;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use waterline_protocol::ClusterConfig;
 use waterline_protocol::NodeContext;
 use waterline_protocol::authorization::parse_authorization;
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
@@ -51,15 +52,18 @@ pub async fn spawn_listener(context: &NodeContext) -> Result<()> {
     if let Some(tls) = &context.config.tls {
         gauge!(CERTIFICATE_EXPIRY_METRIC).set(get_expiry_time(tls)? as f64);
     }
-    tokio::spawn(run_upkeep(state.metrics.clone()));
+    tokio::spawn(run_upkeep(state.clone()));
     tokio::spawn(axum::serve(AdminListener(listener), create_router(state)).into_future());
     Ok(())
 }
 
-async fn run_upkeep(metrics: PrometheusHandle) {
+async fn run_upkeep(AdminState { context, metrics }: AdminState) {
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
         metrics.run_upkeep();
+        if let Some(Ok(expiry_time)) = context.config.tls.as_ref().map(get_expiry_time) {
+            gauge!(CERTIFICATE_EXPIRY_METRIC).set(expiry_time as f64);
+        }
     }
 }
 
@@ -80,10 +84,16 @@ fn create_router(state: AdminState) -> Router {
 }
 
 async fn authenticate_request(State(state): State<AdminState>, request: Request, next: Next) -> Response {
-    let credentials = &state.context.config.credentials;
-    let mut secrets = credentials.monitoring_token.iter().chain([&credentials.cluster_secret]);
+    let is_accepted = |token: String| {
+        state.context.config.with_current(|ClusterConfig { credentials, .. }| {
+            credentials
+                .iter_cluster_secrets()
+                .chain(&credentials.monitoring_token)
+                .any(|secret| secret.matches_token(&token))
+        })
+    };
     let token = request.headers().get(header::AUTHORIZATION).and_then(|value| parse_authorization(value.as_bytes()));
-    if token.is_some_and(|token| secrets.any(|secret| secret.matches_token(&token))) {
+    if token.is_some_and(is_accepted) {
         return next.run(request).await;
     }
     let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"waterline\"")];

@@ -38,7 +38,7 @@ pub fn build_query_endpoint(config: &ClusterConfig, node: &NodeConfig) -> Result
 struct QueryServer {
     name: String,
     client: FlightServiceClient<Channel>,
-    authorization: String,
+    config: ClusterConfig,
     is_down: AtomicBool,
     /// Each running statement holds a clone.
     load: Arc<()>,
@@ -54,7 +54,7 @@ impl QueryServer {
         Ok(Self {
             name: node.name.to_string(),
             client: FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX),
-            authorization: format!("Bearer {}", config.credentials.cluster_secret.encode_token()),
+            config: config.clone(),
             is_down: false.into(),
             load: Arc::default(),
         })
@@ -62,8 +62,9 @@ impl QueryServer {
 
     async fn call_action(&self, action: Action) -> Result<Streaming<arrow_flight::Result>, Status> {
         let mut request = tonic::Request::new(action);
+        let token = self.config.with_current(|config| config.credentials.cluster_secret.encode_token());
         let header =
-            self.authorization.parse().map_err(|_| Status::internal("cluster_secret is not a header value"))?;
+            format!("Bearer {token}").parse().map_err(|_| Status::internal("cluster_secret is not a header value"))?;
         request.metadata_mut().insert("authorization", header);
         Ok(self.client.clone().do_action(request).await?.into_inner())
     }

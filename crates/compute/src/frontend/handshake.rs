@@ -8,15 +8,17 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use waterline_ipc::sessions::{LoginCatalog, Role, ScramKeys};
+use waterline_protocol::reloader::Reloader;
 
 use super::registry::get_current_time;
 use super::scram::{self, Exchange, Verifier};
 use super::startup::{
-    CANCEL_REQUEST_CODE, GSS_REQUEST_CODE, MAX_PACKET_BYTES, PROTOCOL_3_2, StartupPacket, TLS_REQUEST_CODE,
+    CANCEL_REQUEST_CODE, GSS_REQUEST_CODE, MAX_PACKET_BYTES, PEER_ROLE, PROTOCOL_3_2, StartupPacket, TLS_REQUEST_CODE,
 };
-use super::tls::ALPN_PROTOCOL;
+use super::tls::{ALPN_PROTOCOL, TlsServer};
 use super::wire::{self, ErrorResponse, PROTOCOL_VIOLATION, put_message, put_string};
 use super::{ClientStream, Frontend, Login, SessionGuard, Startup};
+use crate::postgres::derive_peer_password;
 
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// `PG_MAX_SASL_MESSAGE_LENGTH`.
@@ -50,8 +52,10 @@ type Packet = (u32, Bytes);
 
 /// Returns `None` if the connection was refused, was lost or carried a cancel request.
 pub async fn accept_login(frontend: &Frontend, socket: TcpStream, client_address: SocketAddr) -> Option<Login> {
-    let (stream, packet) = negotiate_encryption(frontend, socket).await.ok()?;
-    let mut handshake = Handshake { frontend, stream, client_address, input: BytesMut::new(), output: Vec::new() };
+    let tls = frontend.tls.as_ref().map(Reloader::get_current);
+    let tls = tls.as_deref();
+    let (stream, packet) = negotiate_encryption(tls, socket).await.ok()?;
+    let mut handshake = Handshake { frontend, tls, stream, client_address, input: BytesMut::new(), output: Vec::new() };
     let result = match packet {
         Ok(packet) => handshake.authorize_session(packet).await,
         Err(error) => Err(error.into()),
@@ -85,13 +89,13 @@ pub fn to_log_text(text: &[u8]) -> String {
 /// Answers requests for encryption, and returns the first other packet. Nothing is read beyond a packet, so no byte
 /// that arrived before the TLS handshake can be taken for an encrypted one.
 async fn negotiate_encryption(
-    frontend: &Frontend,
+    tls: Option<&TlsServer>,
     socket: TcpStream,
 ) -> io::Result<(ClientStream, Result<Packet, ErrorResponse>)> {
     socket.set_nodelay(true)?;
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
-    let mut stream = match &frontend.tls {
+    let mut stream = match tls {
         Some(tls) if first_byte == [TLS_HANDSHAKE_RECORD] => {
             let stream = tls.acceptor.accept(socket).await?;
             if stream.get_ref().1.alpn_protocol() != Some(ALPN_PROTOCOL) {
@@ -112,7 +116,7 @@ async fn negotiate_encryption(
             ClientStream::Tcp(socket) => socket.try_read(&mut [0; 1024]).is_ok_and(|byte_count| byte_count > 0),
             ClientStream::Tls(_) => false,
         };
-        stream = match (stream, &frontend.tls) {
+        stream = match (stream, tls) {
             (ClientStream::Tcp(mut socket), Some(tls)) if code == TLS_REQUEST_CODE => {
                 allowed_requests.clear();
                 socket.write_all(b"S").await?;
@@ -156,6 +160,8 @@ pub fn check_unencrypted_connection(client_ip: IpAddr, packet: &StartupPacket) -
 
 struct Handshake<'a> {
     frontend: &'a Frontend,
+    /// The channel binding must describe the certificate that this connection got.
+    tls: Option<&'a TlsServer>,
     stream: ClientStream,
     client_address: SocketAddr,
     input: BytesMut,
@@ -227,8 +233,18 @@ impl Handshake<'_> {
         let role =
             catalog.roles.binary_search_by(|role| role.name[..].cmp(user)).ok().map(|index| &catalog.roles[index]);
         let role = role.filter(|role| role.valid_until.is_none_or(|time| time >= get_current_time()));
-        let mock_verifier = Verifier::create_mock(user, &self.frontend.mock_secret, catalog.settings.scram_iterations);
-        let verifier = role.and_then(|role| Verifier::parse(role.password_verifier.as_ref()?));
+        let (verifier, mock_verifier) = self.frontend.config.with_current(|config| {
+            let verifier = if user == PEER_ROLE {
+                Some(Verifier::derive_from_passwords(
+                    config.credentials.iter_cluster_secrets().map(derive_peer_password),
+                ))
+            } else {
+                role.and_then(|role| Verifier::parse(role.password_verifier.as_ref()?))
+            };
+            // It is the same on every node, because the salt of an existing role is.
+            let mock_secret = config.credentials.cluster_secret.0.as_bytes();
+            (verifier, Verifier::create_mock(user, mock_secret, catalog.settings.scram_iterations))
+        });
         let role = role.filter(|_| verifier.is_some());
         match role.zip(self.run_scram(verifier.unwrap_or(mock_verifier)).await?) {
             Some((role, (server_final, scram_keys))) => {
@@ -243,7 +259,7 @@ impl Handshake<'_> {
     }
 
     async fn run_scram(&mut self, verifier: Verifier) -> Result<Option<(String, ScramKeys)>, Failure> {
-        let tls = self.frontend.tls.as_ref().filter(|_| matches!(self.stream, ClientStream::Tls(_)));
+        let tls = self.tls.filter(|_| matches!(self.stream, ClientStream::Tls(_)));
         let certificate_hash = tls.and_then(|tls| tls.certificate_hash.as_deref());
         let mechanisms = [scram::list_mechanisms(certificate_hash).join(&0), vec![0, 0]].concat();
         let response = self.request_sasl_response(AUTHENTICATION_SASL, &mechanisms).await?;

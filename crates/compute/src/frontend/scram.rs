@@ -19,6 +19,11 @@ pub struct Verifier {
     iteration_count: u32,
     /// In Base64.
     salt: String,
+    /// One for each accepted password.
+    keys: Vec<PasswordKeys>,
+}
+
+struct PasswordKeys {
     stored_key: Key,
     server_key: Key,
 }
@@ -32,15 +37,34 @@ impl Verifier {
         Some(Self {
             iteration_count: iteration_count.parse().ok()?,
             salt: salt.to_owned(),
-            stored_key: decode_key(stored_key.as_bytes())?,
-            server_key: decode_key(server_key.as_bytes())?,
+            keys: vec![PasswordKeys {
+                stored_key: decode_key(stored_key.as_bytes())?,
+                server_key: decode_key(server_key.as_bytes())?,
+            }],
         })
+    }
+
+    /// Accepts each of `passwords`. They must be generated keys, since the verifier has one iteration.
+    pub fn derive_from_passwords(passwords: impl Iterator<Item = String>) -> Self {
+        let salt: [u8; SALT_BYTES] = rand::random();
+        let derive_keys = |password: String| {
+            let salted_password = compute_hmac(password.as_bytes(), &[&salt, &1_u32.to_be_bytes()]);
+            PasswordKeys {
+                stored_key: Sha256::digest(compute_hmac(&salted_password, &[b"Client Key"])).into(),
+                server_key: compute_hmac(&salted_password, &[b"Server Key"]),
+            }
+        };
+        Self { iteration_count: 1, salt: BASE64_STANDARD.encode(salt), keys: passwords.map(derive_keys).collect() }
     }
 
     /// Returns a verifier that no password matches. Its salt is constant for `user`, as that of an existing role is.
     pub fn create_mock(user: &[u8], secret: &[u8], iteration_count: u32) -> Self {
         let salt = BASE64_STANDARD.encode(&compute_hmac(secret, &[b"mock salt\0", user])[..SALT_BYTES]);
-        Self { iteration_count, salt, stored_key: rand::random(), server_key: rand::random() }
+        Self {
+            iteration_count,
+            salt,
+            keys: vec![PasswordKeys { stored_key: rand::random(), server_key: rand::random() }],
+        }
     }
 }
 
@@ -144,15 +168,16 @@ impl Exchange {
             return Err(build_violation("invalid SCRAM response").with_detail("Nonce does not match."));
         }
 
-        let Verifier { stored_key, server_key, .. } = self.verifier;
         let without_proof = &client_final[..proof_offset - 1];
         let transcript = [&self.client_first_bare[..], b",", self.server_first.as_bytes(), b",", without_proof];
-        let client_signature = compute_hmac(&stored_key, &transcript);
-        let client_key: Key = std::array::from_fn(|index| proof[index] ^ client_signature[index]);
-        let is_correct = bool::from(Sha256::digest(client_key)[..].ct_eq(&stored_key));
-        Ok(is_correct.then(|| {
-            let server_signature = BASE64_STANDARD.encode(compute_hmac(&server_key, &transcript));
-            (format!("v={server_signature}"), ScramKeys { client_key, server_key })
+        Ok(self.verifier.keys.iter().find_map(|&PasswordKeys { stored_key, server_key }| {
+            let client_signature = compute_hmac(&stored_key, &transcript);
+            let client_key: Key = std::array::from_fn(|index| proof[index] ^ client_signature[index]);
+            let is_correct = bool::from(Sha256::digest(client_key)[..].ct_eq(&stored_key));
+            is_correct.then(|| {
+                let server_signature = BASE64_STANDARD.encode(compute_hmac(&server_key, &transcript));
+                (format!("v={server_signature}"), ScramKeys { client_key, server_key })
+            })
         }))
     }
 }
@@ -232,7 +257,10 @@ mod tests {
     /// Returns whether the login succeeds if `edit_message` changes the client's messages 0 and 1 in transit.
     fn run_exchange(mut edit_message: impl FnMut(usize, Vec<u8>) -> Vec<u8>) -> bool {
         let stored_key = Sha256::digest(CLIENT_KEY).into();
-        let verifier = Verifier { stored_key, ..Verifier::create_mock(b"", b"", 1) };
+        let verifier = Verifier {
+            keys: vec![PasswordKeys { stored_key, server_key: rand::random() }],
+            ..Verifier::create_mock(b"", b"", 1)
+        };
         let client_first = edit_message(0, [HEADER, CLIENT_FIRST_BARE].concat());
         let Ok(exchange) = Exchange::begin(verifier, Some(CERTIFICATE_HASH), BINDING_MECHANISM, &client_first) else {
             return false;

@@ -11,7 +11,7 @@ UPDATE pg_am SET amname = 'local_heap' WHERE amname = 'heap';
 INSERT INTO pg_am VALUES (9990, 'heap', 'waterline.table_handler', 't');
 
 -- Compute nodes connect to each other as this role. Its prefix hides it from pg_dumpall and forbids ALTER ROLE.
-CREATE ROLE waterline_peer LOGIN SUPERUSER PASSWORD :peer_password;
+CREATE ROLE waterline_peer LOGIN SUPERUSER;
 
 UPDATE pg_authid SET rolname = 'pg_waterline_peer' WHERE rolname = 'waterline_peer';
 

@@ -23,6 +23,8 @@ use anyhow::{Context, ensure};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 use waterline_protocol::NodeContext;
+use waterline_protocol::config::Secret;
+use waterline_protocol::reloader::RELOAD_INTERVAL;
 use waterline_types::Lsn;
 
 use crate::frontend::probe_postmaster;
@@ -193,12 +195,37 @@ impl Instance {
         let catalog_lsn = self.catalog_lsn.map_or_else(String::new, |lsn| lsn.0.to_string());
         self.write_file("postgresql.conf", format!("{settings}waterline.catalog_lsn = '{catalog_lsn}'\n"))?;
         self.write_file("pg_hba.conf", settings::AUTHENTICATION_RULES)?;
-        self.write_file(PEER_PASSWORD_FILE, derive_peer_password(&self.context.config))?;
+        self.write_file(PEER_PASSWORD_FILE, self.get_peer_password())?;
         if let Some(tls) = &self.context.config.tls {
             let certificates = crate::trusted_certificates::read_trusted_certificates(&tls.ca_certificate)?;
             self.write_file(settings::CA_CERTIFICATE_FILE, certificates)?;
         }
         Ok(())
+    }
+
+    fn get_peer_password(&self) -> String {
+        self.context.config.with_current(|config| derive_peer_password(&config.credentials.cluster_secret))
+    }
+
+    /// Replaces the running server's peer password after each change of `credentials.cluster_secret`.
+    pub async fn follow_cluster_secret(&self) -> std::convert::Infallible {
+        let mut written_password = String::new();
+        loop {
+            let password = self.get_peer_password();
+            if password != written_password {
+                match self.replace_peer_password(&password) {
+                    Ok(()) => written_password = password,
+                    Err(error) => tracing::warn!("cannot replace {PEER_PASSWORD_FILE}: {error:#}"),
+                }
+            }
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+        }
+    }
+
+    fn replace_peer_password(&self, password: &str) -> anyhow::Result<()> {
+        let temporary_name = format!("{PEER_PASSWORD_FILE}.new");
+        self.write_file(&temporary_name, password)?;
+        Ok(std::fs::rename(self.data_directory.join(temporary_name), self.data_directory.join(PEER_PASSWORD_FILE))?)
     }
 
     async fn bootstrap_catalog(&self) -> anyhow::Result<()> {
@@ -208,9 +235,7 @@ impl Instance {
         self.write_file("extension/waterline.control", EXTENSION_CONTROL)?;
         self.write_file("extension/waterline--1.sql", include_str!("extension.sql"))?;
         let postgres_password = quote_literal(&self.context.config.credentials.postgres_password.0);
-        let script = include_str!("bootstrap.sql")
-            .replace(":peer_password", &quote_literal(&derive_peer_password(&self.context.config)))
-            .replace(":postgres_password", &format!("E{postgres_password}"));
+        let script = include_str!("bootstrap.sql").replace(":postgres_password", &format!("E{postgres_password}"));
         let mut backend = self.build_command("postgres");
         backend.args(["--single", "-j", "-O", "-c", "exit_on_error=on", "-c", "log_min_error_statement=panic"]);
         // PostgreSQL's working directory is the data directory.
@@ -220,9 +245,8 @@ impl Instance {
 }
 
 /// The derivation is one-way, so that a PostgreSQL superuser, who can read the password, learns no other secret.
-pub fn derive_peer_password(config: &waterline_protocol::ClusterConfig) -> String {
+pub fn derive_peer_password(Secret(secret): &Secret) -> String {
     use sha2::Digest;
-    let secret = &config.credentials.cluster_secret.0;
     sha2::Sha256::digest(format!("compute peer\0{secret}")).iter().map(|byte| format!("{byte:02x}")).collect()
 }
 

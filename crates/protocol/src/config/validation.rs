@@ -94,6 +94,8 @@ fn check_credentials(config: &ClusterConfig) -> Result<(), Mistake> {
         ("cluster_secret", Some(&credentials.cluster_secret)),
         ("postgres_password", Some(&credentials.postgres_password)),
         ("analytics_token", Some(&credentials.analytics_token)),
+        ("secondary_cluster_secret", credentials.secondary_cluster_secret.as_ref()),
+        ("secondary_analytics_token", credentials.secondary_analytics_token.as_ref()),
         ("monitoring_token", credentials.monitoring_token.as_ref()),
     ];
     let secrets = secrets.into_iter().filter_map(|(key, secret)| Some((format!("credentials.{key}"), secret?)));

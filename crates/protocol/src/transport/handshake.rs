@@ -19,8 +19,8 @@ use waterline_types::versions::{VersionRange, get_supported_versions};
 use waterline_types::{ClusterId, ClusterVersion, Error, ErrorKind, HistoryId, Result, error};
 
 use super::frame::{FrameReader, encode_frame};
-use super::node_list::NodeList;
 use crate::config::{RequestBatching, Secret, TlsConfig};
+use crate::reloader::Reloader;
 use crate::{ClusterConfig, NodeConfig};
 
 const MAGIC: [u8; 4] = *b"WTRL";
@@ -47,43 +47,64 @@ struct VersionState {
     refusal: Mutex<Option<String>>,
 }
 
+#[derive(Clone)]
+enum SecretSource {
+    Config(Arc<ClusterConfig>),
+    Fixed(Secret),
+}
+
+impl SecretSource {
+    fn get_secret(&self) -> Secret {
+        match self {
+            Self::Config(config) => config.with_current(|config| config.credentials.cluster_secret.clone()),
+            Self::Fixed(secret) => secret.clone(),
+        }
+    }
+
+    fn accepts_secret(&self, candidate: &str) -> bool {
+        match self {
+            Self::Config(config) => config.with_current(|config| {
+                config.credentials.iter_cluster_secrets().any(|secret| secret.matches(candidate))
+            }),
+            Self::Fixed(secret) => secret.matches(candidate),
+        }
+    }
+}
+
 /// The credentials with which a process makes and accepts connections.
 #[derive(Clone)]
 pub struct Transport {
-    secret: Secret,
-    tls: Option<(TlsConnector, TlsAcceptor)>,
+    secrets: SecretSource,
+    tls: Option<Arc<Reloader<(TlsConnector, TlsAcceptor)>>>,
     request_batching: RequestBatching,
     connector: Option<Connector>,
     /// Shared by clones.
     history: Arc<BoundHistory>,
     versions: Arc<VersionState>,
-    node_list: Arc<NodeList>,
 }
 
 impl Transport {
     pub fn new(config: &ClusterConfig) -> Result<Self> {
-        let tls = config.tls.as_ref().map(load_tls).transpose()?;
+        let tls = config.tls.clone().map(|files| Reloader::new(move || load_tls(&files))).transpose()?.map(Arc::new);
         Ok(Self {
-            secret: config.credentials.cluster_secret.clone(),
+            secrets: SecretSource::Config(Arc::new(config.clone())),
             tls,
             request_batching: config.settings.request_batching,
             connector: None,
             history: Arc::default(),
             versions: Arc::default(),
-            node_list: Arc::new(NodeList::new(config)),
         })
     }
 
     /// Returns a transport that is restricted to loopback.
     pub fn without_tls(secret: Secret) -> Self {
         Self {
-            secret,
+            secrets: SecretSource::Fixed(secret),
             tls: None,
             request_batching: RequestBatching::Remote,
             connector: None,
             history: Arc::default(),
             versions: Arc::default(),
-            node_list: Arc::default(),
         }
     }
 
@@ -91,13 +112,12 @@ impl Transport {
     /// [`serve_stream`](super::serve_stream), so there is no handshake.
     pub fn with_connector(connect: impl Fn(&str) -> DuplexStream + Send + Sync + 'static) -> Self {
         Self {
-            secret: Secret::generate(),
+            secrets: SecretSource::Fixed(Secret::generate()),
             tls: None,
             request_batching: RequestBatching::Remote,
             connector: Some(Arc::new(connect)),
             history: Arc::default(),
             versions: Arc::default(),
-            node_list: Arc::default(),
         }
     }
 
@@ -138,7 +158,14 @@ impl Transport {
 
     /// Returns the nodes in the current version of the configuration file.
     pub fn list_nodes(&self) -> Arc<[NodeConfig]> {
-        self.node_list.get_nodes()
+        match &self.secrets {
+            SecretSource::Config(config) => config.with_current(|config| config.nodes[..].into()),
+            SecretSource::Fixed(_) => Arc::default(),
+        }
+    }
+
+    fn get_tls(&self) -> Option<Arc<(TlsConnector, TlsAcceptor)>> {
+        self.tls.as_ref().map(|tls| tls.get_current())
     }
 
     pub(super) fn get_history(&self) -> Option<HistoryId> {
@@ -173,7 +200,7 @@ impl Transport {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         self.check_address(socket.peer_addr()?)?;
-        let mut stream: Box<dyn Stream> = match &self.tls {
+        let mut stream: Box<dyn Stream> = match self.get_tls().as_deref() {
             Some((connector, _)) => {
                 let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
                 let name = ServerName::try_from(host).map_err(|cause| error!(InvalidInput, "{host}: {cause}"))?;
@@ -181,7 +208,7 @@ impl Transport {
             }
             None => Box::new(socket),
         };
-        let hello = (MAGIC, get_supported_versions(), service, &self.secret.0, self.get_history());
+        let hello = (MAGIC, get_supported_versions(), service, self.secrets.get_secret().0, self.get_history());
         write_frame(&mut stream, &hello).await?;
         let mut reader = FrameReader::default();
         match postcard::from_bytes::<Result<u32>>(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?)? {
@@ -199,7 +226,7 @@ impl Transport {
     /// Also returns the connection's version.
     pub(super) async fn accept(&self, socket: TcpStream, service: &str) -> Result<(Box<dyn Stream>, FrameReader, u32)> {
         socket.set_nodelay(true)?;
-        let mut stream: Box<dyn Stream> = match &self.tls {
+        let mut stream: Box<dyn Stream> = match self.get_tls().as_deref() {
             Some((_, acceptor)) => Box::new(acceptor.accept(socket).await?),
             None => Box::new(socket),
         };
@@ -233,7 +260,7 @@ impl Transport {
         let (caller_versions, rest) = decode_caller_versions(hello)?;
         let version = self.negotiate_version(caller_versions)?;
         let (requested_service, secret, caller_id) = postcard::from_bytes::<(&str, &str, Option<HistoryId>)>(rest)?;
-        if !self.secret.matches(secret) {
+        if !self.secrets.accepts_secret(secret) {
             return Err(error!(Unauthorized, "credentials.cluster_secret does not match"));
         }
         if let Some((own_id, caller_id)) = self.get_history().zip(caller_id).filter(|(own, caller)| own != caller) {

@@ -8,7 +8,6 @@
 mod compression;
 mod frame;
 mod handshake;
-mod node_list;
 mod peer;
 mod server;
 mod stream_listener;

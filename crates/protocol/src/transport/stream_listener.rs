@@ -15,6 +15,7 @@ use waterline_types::{Result, error};
 
 use super::handshake::{HANDSHAKE_TIMEOUT, load_tls};
 use crate::config::TlsConfig;
+use crate::reloader::Reloader;
 
 const MAX_PENDING_HANDSHAKE_COUNT: usize = 1024;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -23,7 +24,7 @@ pub type AcceptedStream = Either<TcpStream, TlsStream<TcpStream>>;
 
 pub struct StreamListener {
     socket: TcpListener,
-    acceptor: Option<TlsAcceptor>,
+    acceptor: Option<Reloader<TlsAcceptor>>,
     handshakes: FuturesUnordered<BoxFuture<'static, Option<(AcceptedStream, SocketAddr)>>>,
 }
 
@@ -40,11 +41,15 @@ impl StreamListener {
         if tls.is_none() && !socket.local_addr()?.ip().is_loopback() {
             return Err(error!(InvalidInput, "{address} is not a loopback address, so it requires TLS"));
         }
-        let acceptor = tls.map(load_tls).transpose()?.map(|(_, acceptor)| {
-            let mut config = (**acceptor.config()).clone();
-            config.alpn_protocols = vec![alpn_protocol.into()];
-            TlsAcceptor::from(Arc::new(config))
-        });
+        let alpn_protocol = alpn_protocol.as_bytes().to_vec();
+        let create_reloader = |files: TlsConfig| {
+            Reloader::new(move || -> Result<_> {
+                let mut config = (**load_tls(&files)?.1.config()).clone();
+                config.alpn_protocols = vec![alpn_protocol.clone()];
+                Ok(TlsAcceptor::from(Arc::new(config)))
+            })
+        };
+        let acceptor = tls.cloned().map(create_reloader).transpose()?;
         Ok(Self { acceptor, ..socket.into() })
     }
 
@@ -66,7 +71,7 @@ impl StreamListener {
             match (accepted, &self.acceptor) {
                 (Ok((socket, peer)), None) => return (Either::Left(socket), peer),
                 (Ok((socket, peer)), Some(acceptor)) => {
-                    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket));
+                    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.get_current().accept(socket));
                     let finish = async move { Some((Either::Right(handshake.await.ok()?.ok()?), peer)) };
                     self.handshakes.push(Box::pin(finish));
                 }
