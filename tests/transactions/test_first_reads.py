@@ -86,7 +86,8 @@ def test_predicted_read_takes_no_request(shared_cluster: Cluster, connections: C
     table = f"predicted_{uuid.uuid4().hex}"
     connections[0].execute(f"CREATE TABLE {table} (id int PRIMARY KEY)")
     connections[0].execute(f"INSERT INTO {table} SELECT generate_series(1, {ROW_COUNT})")
-    sql, read_count = f"SELECT id FROM {table} WHERE id = {placeholder}", 100
+    # The expression needs a backend.
+    sql, read_count = f"SELECT id + 0 FROM {table} WHERE id = {placeholder}", 100
     first_keys = iter(range(1, ROW_COUNT, read_count))
 
     def has_read_without_request() -> bool:

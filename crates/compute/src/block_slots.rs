@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
-use waterline_ipc::block_table::{BlockSlot, BlockTable};
+use waterline_ipc::block_table::{BlockSlot, BlockTable, TableLock};
 use waterline_types::Result;
 
 /// Outlives each postmaster.
@@ -46,6 +46,21 @@ impl SessionSlot {
             None => slots.table.add_slot().filter(|slot| slot.try_assign(session_number))?,
         };
         Some(Self { slots, slot })
+    }
+
+    /// Gives the session `lock`, which the proxy holds throughout `generation`. The slot must have capacity for it.
+    ///
+    /// A backend takes no lock without the catalog lease either, since another node may have skipped this one.
+    pub fn try_list_lock(&self, database_oid: u32, lock: TableLock, generation: u64) -> bool {
+        let lock_count = self.slot.get_lock_count();
+        if self.slot.iter_locks().all(|listed_lock| listed_lock != lock) {
+            self.slot.append_locks(database_oid, &[lock]);
+        }
+        let is_held = self.slots.table.has_catalog_lease() && self.slots.table.get_lock_generation() == generation;
+        if !is_held {
+            self.slot.truncate_locks(lock_count);
+        }
+        is_held
     }
 
     pub fn get_catalog_event_count(&self) -> u64 {

@@ -23,6 +23,8 @@ const WORD_COUNT: usize = FIRST_LOCK_WORD + SLOT_COUNT * MAX_LOCK_COUNT;
 /// The words of the first cache line.
 const USED_SLOT_COUNT: usize = 0;
 const CATALOG_EVENT_COUNT: usize = 1;
+const LOCK_GENERATION: usize = 2;
+const LEASE_EXPIRY_MS: usize = 3;
 
 /// The words of a slot's cache line.
 mod field {
@@ -44,6 +46,13 @@ pub struct TableLock {
     pub relation_oid: u32,
     /// PostgreSQL's `LOCKMODE`.
     pub mode: u32,
+}
+
+impl TableLock {
+    /// Returns the lock in ACCESS SHARE mode.
+    pub fn for_read(relation_oid: u32) -> Self {
+        Self { relation_oid, mode: 1 }
+    }
 }
 
 pub struct BlockTable(SharedMemory);
@@ -91,6 +100,26 @@ impl BlockTable {
     /// Counts the catalog changes that the node has applied or missed.
     pub fn get_catalog_event_count(&self) -> u64 {
         self.0.get_words()[CATALOG_EVENT_COUNT].load(SeqCst)
+    }
+
+    /// Returns a number that grows before the proxy releases any lock, and when the node may have missed another node's lock.
+    #[inline]
+    pub fn get_lock_generation(&self) -> u64 {
+        self.0.get_words()[LOCK_GENERATION].load(SeqCst)
+    }
+
+    pub fn begin_lock_generation(&self) {
+        self.0.get_words()[LOCK_GENERATION].fetch_add(1, SeqCst);
+    }
+
+    /// Returns whether the last confirmation of the node's catalog has yet to expire.
+    #[inline]
+    pub fn has_catalog_lease(&self) -> bool {
+        crate::get_uptime_ms() < self.0.get_words()[LEASE_EXPIRY_MS].load(SeqCst)
+    }
+
+    pub fn set_lease_expiry(&self, uptime_ms: u64) {
+        self.0.get_words()[LEASE_EXPIRY_MS].store(uptime_ms, SeqCst);
     }
 
     pub fn record_catalog_event(&self) {

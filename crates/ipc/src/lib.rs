@@ -10,9 +10,11 @@ pub mod dispatch;
 pub mod dispatch_queue;
 pub mod doorbell;
 pub mod frame;
+pub mod lexer;
 pub mod mailbox;
 pub mod notifications;
+pub mod read_plan;
 pub mod sessions;
 
-pub use clock::get_monotonic_ns;
+pub use clock::{get_monotonic_ns, get_uptime_ms};
 pub use connection::{Connection, block_on};

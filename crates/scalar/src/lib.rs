@@ -8,7 +8,7 @@ pub mod datetime;
 mod datetime_template;
 pub mod decimal;
 mod error;
-mod float;
+pub mod float;
 mod functions;
 pub mod integer_filter;
 pub mod interval;

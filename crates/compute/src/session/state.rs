@@ -137,9 +137,14 @@ impl PortableState {
     }
 
     /// Must run once the session has the unnamed statement that `batch` has left.
-    pub fn record_unnamed_definition(&mut self, batch: &Batch, completion: &mut Completion) {
-        let Some((position, definition)) = completion.unnamed_definition.take() else { return };
-        let is_last = completion.failed_messages.is_empty() && batch.has_inexact_positions;
+    pub fn record_unnamed_definition(
+        &mut self,
+        batch: &Batch,
+        definition: Option<(MessagePosition, Bytes)>,
+        has_failed: bool,
+    ) {
+        let Some((position, definition)) = definition else { return };
+        let is_last = !has_failed && batch.has_inexact_positions;
         if let Some(change) = batch.unnamed_changes.iter().rfind(|change| is_last || change.position == position)
             && let UnnamedStatement::Portable(message) | UnnamedStatement::InBackend(message) = &self.unnamed_statement
             && change

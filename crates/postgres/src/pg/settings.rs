@@ -17,6 +17,7 @@ static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(1_000_000);
 static IS_POOLED: GucSetting<bool> = GucSetting::<bool>::new(false);
 static IS_DEFERRED_COMMIT_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_DEFERRED_BEGIN_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
+static ARE_GATEWAY_READS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static ARE_DETACHED_BLOCKS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static ARE_DEFERRED_CHECKS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
@@ -83,6 +84,14 @@ pub unsafe fn define_settings() {
         c"Leaves a commit to the gateway, so that the backend can serve another session meanwhile.",
         c"The client is answered once the commit is durable.",
         &IS_DEFERRED_COMMIT_ENABLED,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_gateway_reads",
+        c"Lets the gateway answer a recurring SELECT by primary key without a backend.",
+        c"",
+        &ARE_GATEWAY_READS_ENABLED,
         GucContext::Userset,
         GucFlags::default(),
     );
@@ -275,6 +284,10 @@ pub fn is_deferred_commit_enabled() -> bool {
 
 pub fn is_deferred_begin_enabled() -> bool {
     IS_DEFERRED_BEGIN_ENABLED.get()
+}
+
+pub fn are_gateway_reads_enabled() -> bool {
+    ARE_GATEWAY_READS_ENABLED.get()
 }
 
 pub fn are_detached_blocks_enabled() -> bool {

@@ -68,10 +68,11 @@ fn list_storage_locks(lock: &HeldLock) -> impl Iterator<Item = (LockMode, Bytes)
 impl MissedLocks {
     pub fn record_event(&self) {
         self.event_count.fetch_add(1, SeqCst);
+        transaction::block_locks::get_table().begin_lock_generation();
     }
 
     #[inline]
-    fn is_cleared(&self) -> bool {
+    pub fn is_cleared(&self) -> bool {
         self.cleared_count.load(SeqCst) > self.event_count.load(SeqCst)
     }
 

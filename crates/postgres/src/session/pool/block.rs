@@ -183,7 +183,8 @@ unsafe fn try_detach() -> Option<Detachment> {
     // `pg_stat_database` counts the block when it ends.
     (*pgstat_prep_database_pending(pg_sys::MyDatabaseId)).xact_commit -= 1;
     let (has_savepoints, has_deferred_triggers) = (!savepoints.is_empty(), triggers.is_some());
-    let backend_state = (has_savepoints || has_deferred_triggers || !local_settings.is_empty()).then(|| {
+    let has_local_settings = !local_settings.is_empty();
+    let backend_state = (has_savepoints || has_deferred_triggers || has_local_settings).then(|| {
         let state = BackendState { local_settings, savepoints, triggers };
         postcard::to_stdvec(&state).expect("a vector accepts any state").into()
     });
@@ -197,11 +198,23 @@ unsafe fn try_detach() -> Option<Detachment> {
         may_have_deleted_rows: table::may_have_deleted_rows(),
         has_savepoints,
         has_deferred_triggers,
+        has_local_settings,
         session_timeouts: get_timeouts(),
         backend_state,
         transaction,
     });
     Some(Detachment { begin, timeouts, block })
+}
+
+/// Returns the state of a block that began with the current transaction, and has only read.
+pub unsafe fn describe_read_only_block() -> DetachedBlock {
+    DetachedBlock {
+        catalog_event_count: block_locks::get_table().get_catalog_event_count(),
+        catalog_lsn: freshness::get_transaction_catalog_lsn(),
+        schema_lsn: ddl::get_schema_lsn(),
+        has_snapshot: true,
+        ..DetachedBlock::default()
+    }
 }
 
 /// Must run at the end of each batch. Leaves no speculation, and no transaction of an attempt that is discarded.

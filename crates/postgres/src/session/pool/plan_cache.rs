@@ -82,6 +82,11 @@ pub unsafe fn isolate_caches() {
     mark_private();
 }
 
+/// Returns a position through which the current transaction and every entry reflect the catalog.
+pub fn get_schema_lsn() -> waterline_types::Lsn {
+    waterline_types::Lsn(SCHEMA_LSN.get())
+}
+
 pub fn get_settings_version() -> u64 {
     SETTINGS_VERSION.get()
 }

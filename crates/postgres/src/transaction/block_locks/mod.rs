@@ -139,10 +139,11 @@ unsafe fn can_proxy_hold(lock: &TableLock) -> bool {
         )
 }
 
-/// A slot must already list `locks`.
+/// The next generation releases `locks`, unless a slot already lists them.
 unsafe fn try_grant_to_proxy(database_oid: u32, locks: &[TableLock]) -> bool {
     let mut known_grants = KNOWN_GRANTS.borrow_mut();
-    let ((known_generation, known_locks), generation) = (known_grants.get_or_insert_default(), proxy::get_generation());
+    let ((known_generation, known_locks), generation) =
+        (known_grants.get_or_insert_default(), get_table().get_lock_generation());
     if std::mem::replace(known_generation, generation) != generation {
         known_locks.clear();
     }
@@ -174,6 +175,13 @@ pub unsafe fn try_hand_over(slot_index: u32, session_number: i32, is_allowed: im
         slot.truncate_locks(listed_count);
     }
     is_granted
+}
+
+/// Gives the proxy the transaction's ACCESS SHARE lock on a table, for the rest of the generation. The gateway may then list it.
+pub unsafe fn try_grant_read_lock(relation_oid: u32) -> bool {
+    let lock = TableLock::for_read(relation_oid);
+    list_fast_path_locks().is_some_and(|locks| locks.contains(&lock))
+        && try_grant_to_proxy(pg_sys::MyDatabaseId.to_u32(), &[lock])
 }
 
 /// Must run before PostgreSQL releases the locks of a transaction.

@@ -3,14 +3,13 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::mem::offset_of;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, LOCKTAG, LockTagType, PGPROC, PROCLOCK};
 use waterline_ipc::block_table::{BlockSlot, TableLock};
 use waterline_ipc::sessions::FIRST_SESSION_NUMBER;
 
-use crate::pg::ffi::{call_guarded, map_shared_zeroed};
+use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
 
 /// Neither a process id nor a session number.
@@ -24,14 +23,10 @@ unsafe extern "C-unwind" {
 }
 
 static PROXY: BackendLocal<Cell<*mut PGPROC>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));
-/// In shared memory.
-static GENERATION: BackendLocal<Cell<&AtomicU64>> = BackendLocal::new(Cell::new(&UNMAPPED_GENERATION));
-static UNMAPPED_GENERATION: AtomicU64 = AtomicU64::new(0);
 static NEXT_STARTUP_HOOK: BackendLocal<Cell<pg_sys::shmem_startup_hook_type>> = BackendLocal::new(Cell::new(None));
 
 /// Runs in the postmaster.
 pub unsafe fn install_hooks() {
-    GENERATION.set(AtomicU64::from_ptr(map_shared_zeroed(1)));
     NEXT_STARTUP_HOOK.set((&raw mut pg_sys::shmem_startup_hook).replace(Some(create_proxy)));
 }
 
@@ -40,13 +35,10 @@ unsafe extern "C-unwind" fn create_proxy() {
     if let Some(next_hook) = NEXT_STARTUP_HOOK.get() {
         call_guarded!(next_hook());
     }
+    // The block table outlasts the locks and the catalog of the previous postmaster.
+    super::get_table().begin_lock_generation();
+    super::get_table().set_lease_expiry(0);
     PROXY.set(call_guarded!(waterline_create_proxy(PROXY_PID)));
-}
-
-/// Returns a number that grows before the proxy releases any lock.
-#[inline]
-pub fn get_generation() -> u64 {
-    GENERATION.get().load(SeqCst)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -120,7 +112,7 @@ impl ProxyGuard {
     }
 
     pub fn begin_generation(&self) {
-        GENERATION.get().fetch_add(1, SeqCst);
+        super::get_table().begin_lock_generation();
     }
 
     /// `lock` must come from `list_locks`, and `begin_generation` must have run.

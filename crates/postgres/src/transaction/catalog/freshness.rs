@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use pgrx::{pg_guard, pg_sys};
-use waterline_ipc::block_on;
+use waterline_ipc::{block_on, get_uptime_ms};
 use waterline_types::Lsn;
 
 use super::progress::{self, is_blocking_applier};
@@ -44,7 +44,6 @@ pub struct CatalogLeaseState {
     missed_change_lsn: AtomicU64,
     /// When `confirmed_lsn` last passed `missed_change_lsn`.
     catch_up_timestamp: AtomicI64,
-    lease_expiry_ms: AtomicU64,
     /// Counts the history entries whose commit the node has stopped following, although it is exempt from their invalidation.
     undecided_entry_count: AtomicU64,
     /// How many of those were decided before `confirmed_lsn` was requested.
@@ -57,14 +56,6 @@ pub struct CatalogLeaseState {
 pub struct TransactionStart {
     local_transaction_id: AtomicU32,
     confirmed_lsn: AtomicU64,
-}
-
-/// Unlike an `Instant`, this clock can be stored in shared memory, and runs while the machine is suspended.
-fn get_uptime_ms() -> u64 {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is valid for the write.
-    unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
-    time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
 }
 
 pub unsafe fn register_process() {
@@ -133,7 +124,7 @@ impl CatalogLeaseState {
 
     #[inline]
     pub fn has_lease(&self) -> bool {
-        get_uptime_ms() < self.lease_expiry_ms.load(SeqCst) && self.has_confirmed(Lsn::ZERO)
+        block_locks::get_table().has_catalog_lease() && self.has_confirmed(Lsn::ZERO)
     }
 
     /// Returns whether backends see every change at or below `lsn`, and no later one is known to be missing.
@@ -150,6 +141,7 @@ impl CatalogLeaseState {
     /// Suspends the lease until the log has the outcome of the history entry that is being committed, and the node has too.
     pub fn record_undecided_entry(&self) {
         self.undecided_entry_count.fetch_add(1, SeqCst);
+        block_locks::get_table().begin_lock_generation();
     }
 
     /// Must be called before the change becomes visible.
@@ -176,7 +168,7 @@ impl CatalogLeaseState {
             self.catch_up_timestamp.store(pg_sys::GetCurrentTimestamp(), SeqCst);
         }
         self.confirmed_lsn.fetch_max(lsn.0, SeqCst);
-        self.lease_expiry_ms.store(request_time_ms + LEASE_DURATION.as_millis() as u64, SeqCst);
+        block_locks::get_table().set_lease_expiry(request_time_ms + LEASE_DURATION.as_millis() as u64);
     }
 }
 

@@ -11,7 +11,6 @@
 mod alias;
 mod entry;
 mod folding;
-mod lexer;
 mod literals;
 mod messages;
 mod selectivity;
@@ -28,6 +27,7 @@ use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CommandTag, Query};
 use waterline_ipc::dispatch::BatchKind;
+use waterline_ipc::lexer;
 
 use self::entry::Entry;
 pub use self::messages::STUB_PREFIX;
@@ -79,20 +79,24 @@ pub unsafe fn install_hooks() {
     NEXT_START_HOOK.set((&raw mut pg_sys::ExecutorStart_hook).replace(Some(start_substitute)));
 }
 
-/// Returns false if a setting or a library that was loaded later could observe a stub.
-unsafe fn are_stubs_allowed() -> bool {
+/// Returns false if a setting or a library that was loaded later could observe a stub, or the absence of a statement.
+pub unsafe fn are_statements_unobserved() -> bool {
     let hooks = [
         pg_sys::post_parse_analyze_hook.map_or(0, |hook| hook as usize),
         pg_sys::planner_hook.map_or(0, |hook| hook as usize),
         pg_sys::ExecutorStart_hook.map_or(0, |hook| hook as usize),
     ];
     INITIAL_HOOKS.set(INITIAL_HOOKS.get().or(Some(hooks)));
-    settings::get_statement_cache_bytes() > 0
-        && INITIAL_HOOKS.get() == Some(hooks)
+    INITIAL_HOOKS.get() == Some(hooks)
         && settings::get_configured_read_lsn().is_none()
         && !(pg_sys::Debug_print_parse || pg_sys::Debug_print_rewritten || pg_sys::Debug_print_plan)
         && compute_query_id != COMPUTE_QUERY_ID_ON
         && !query_id_enabled
+}
+
+unsafe fn are_stubs_allowed() -> bool {
+    are_statements_unobserved()
+        && settings::get_statement_cache_bytes() > 0
         && !pg_sys::IsAbortedTransactionBlockState()
 }
 
@@ -255,4 +259,5 @@ unsafe extern "C-unwind" fn start_substitute(query: *mut pg_sys::QueryDesc, flag
     }
     let next_hook = NEXT_START_HOOK.get().expect("the extension has an executor hook");
     call_guarded!(next_hook(query, flags));
+    super::read_plan::observe_query(&*query);
 }

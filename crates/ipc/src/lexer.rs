@@ -95,10 +95,13 @@ fn read_number(text: &[u8], start: usize) -> Option<(usize, Option<LiteralKind>)
 
 /// Returns whether the first word of `text` begins a statement that has a plan.
 pub fn starts_with_query(text: &[u8]) -> bool {
-    const KEYWORDS: [&[u8]; 6] = [b"select", b"insert", b"update", b"delete", b"merge", b"with"];
+    starts_with_keyword(text, &[b"select", b"insert", b"update", b"delete", b"merge", b"with"])
+}
+
+pub fn starts_with_keyword(text: &[u8], keywords: &[&[u8]]) -> bool {
     skip_space(text, 0).is_some_and(|start| {
         let word = &text[start..skip_while(text, start, is_word_byte)];
-        KEYWORDS.iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
+        keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
     })
 }
 
