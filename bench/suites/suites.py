@@ -59,6 +59,22 @@ class Tpcb(Suite):
         }
 
 
+class Tpcc(Suite):
+    WAREHOUSE_COUNT = 8
+    DIRECTORY = SUITE_DIRECTORY / "tpcc"
+
+    def load_tables(self, system: System) -> None:
+        files = (f"--file={self.DIRECTORY / name}" for name in ("schema.sql", "functions.sql"))
+        system.run_client("psql", "-Xq", "-vON_ERROR_STOP=1", f"-vwarehouse_count={self.WAREHOUSE_COUNT}", *files)
+
+    def run_load(self, system: System, seconds: int) -> Run:
+        warehouses = f"--define=warehouse_count={self.WAREHOUSE_COUNT}"
+        return self.run_pgbench(system, seconds, "--protocol=prepared", warehouses, f"--file={self.DIRECTORY}/mix.sql")
+
+    def build_checks(self, transaction_count: int) -> dict[str, int]:
+        return dict.fromkeys((self.DIRECTORY / "conditions.sql").read_text().split(";")[:-1], 0)
+
+
 class ReadKey(Suite):
     BRANCH_COUNT = 1
 
@@ -120,6 +136,7 @@ class Sysbench(Suite):
 
 SUITES: dict[str, Suite] = {
     "tpcb": Tpcb(64),
+    "tpcc": Tpcc(64),
     "sysbench": Sysbench(64),
     "checkout": Checkout(128),
     "read-key": ReadKey(256),

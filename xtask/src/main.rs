@@ -37,7 +37,7 @@ enum Command {
     BenchColdTier(Forwarded),
     /// Time other shapes of work against stock PostgreSQL; see `cargo xtask bench-shapes --help`
     BenchShapes(Forwarded),
-    /// Run TPC-B, sysbench, an ORM's checkout and reads by key; see `cargo xtask bench-suites --help`
+    /// Run TPC-B, TPC-C, sysbench, an ORM's checkout and reads by key; see `cargo xtask bench-suites --help`
     BenchSuites(Forwarded),
     /// Connect thousands of clients under load; see `cargo xtask bench-logins --help`
     BenchLogins(Forwarded),
