@@ -261,7 +261,8 @@ def test_catalog_change_applies_to_the_next_read(sessions: list[Session], owner_
         f"CREATE ROLE {schema}_group; CREATE ROLE {schema} IN ROLE {schema}_group;"
         f"GRANT USAGE ON SCHEMA {schema} TO {schema}; GRANT SELECT ON items TO {schema}_group"
     )
-    reader.run_checked(f"SET ROLE {schema}")
+    # After a rewrite the planner knows that the table has one row, and prefers a sequential scan.
+    reader.run_checked(f"SET ROLE {schema}; SET enable_seqscan = off")
     for change, expected, undo in [
         (f"REVOKE SELECT ON items FROM {schema}_group", "42501", f"GRANT SELECT ON items TO {schema}_group"),
         (f"REVOKE {schema}_group FROM {schema}", "42501", f"GRANT {schema}_group TO {schema}"),
