@@ -115,6 +115,7 @@ pub struct FileTransfer {
 pub struct BulkState {
     pub transfers: BTreeMap<TransactionId, FileTransfer>,
     pub jobs: BTreeMap<JobId, Job>,
+    pub last_block_lsn: Lsn,
     /// For each table with attached files, from the last attachment to the table's drop. No page server has replayed
     /// those rows, so the entry of a dropped table stays for as long as it is readable.
     pub attachments: BTreeMap<TableId, Range<Lsn>>,
@@ -130,6 +131,7 @@ impl BulkState {
     }
 
     pub(crate) fn apply_block(&mut self, lsn: Lsn, block: &FileBlock) {
+        self.last_block_lsn = lsn;
         let transfer = self.transfers.entry(block.transaction).or_default();
         if transfer.remaining_bytes == 0 {
             transfer.first_lsn = lsn;

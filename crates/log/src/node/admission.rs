@@ -244,7 +244,7 @@ impl Admission {
     }
 
     pub fn decide_block(&self, state: &ControlState, block: &FileBlock) -> ValidationOutcome {
-        self.files.decide_block(&state.bulk, block, self.bulk_free_bytes, &self.tiering_delay)
+        self.files.decide_block(state, block, self.bulk_free_bytes, &self.tiering_delay)
     }
 
     /// `byte_count` is the encoded size of the appended `record`.

@@ -4,8 +4,8 @@
 //! so making its later blocks wait for room could deadlock.
 
 use waterline_types::control::ValidationOutcome;
-use waterline_types::error;
-use waterline_types::job::{BulkState, FileBlock};
+use waterline_types::job::FileBlock;
+use waterline_types::{ControlState, error};
 
 use super::DiskBudget;
 
@@ -33,12 +33,12 @@ impl FileAdmission {
     /// `block` is valid. `free_bytes` is the room for bulk writes on the fullest disk, and `cause` explains it.
     pub fn decide_block(
         &self,
-        state: &BulkState,
+        control: &ControlState,
         block: &FileBlock,
         free_bytes: u64,
         cause: &str,
     ) -> ValidationOutcome {
-        let file_bytes = block.remaining_bytes;
+        let (state, file_bytes) = (&control.bulk, block.remaining_bytes);
         if state.get_transfer(block.transaction).remaining_bytes > 0 {
             return ValidationOutcome::Append;
         }
@@ -48,12 +48,41 @@ impl FileAdmission {
             return ValidationOutcome::Abort(block.transaction, reason);
         }
         let reserved_bytes: u64 = state.iter_incomplete_files().map(|file| file.remaining_bytes).sum();
+        // Transactions alone may keep the log above `max_log_bytes`. Jobs then get one file for each fold.
+        let are_files_tiered = reserved_bytes == 0 && state.last_block_lsn <= control.watermark.lsn;
         let has_room = state.iter_incomplete_files().count() < MAX_INCOMPLETE_FILE_COUNT
-            && self.log_bytes + reserved_bytes < self.max_log_bytes
+            && (self.log_bytes + reserved_bytes < self.max_log_bytes || are_files_tiered)
             && reserved_bytes + file_bytes <= free_bytes;
         match has_room {
             true => ValidationOutcome::Append,
             false => ValidationOutcome::Reply(Err(error!(Overloaded, "the log has no room for a bulk load: {cause}"))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waterline_types::Lsn;
+
+    use super::*;
+
+    #[test]
+    fn busy_log_admits_one_file_for_each_fold() {
+        let (mut admission, mut control) = (FileAdmission::default(), ControlState::default());
+        admission.update_usage(400 << 20, DiskBudget(1 << 30));
+        let block = FileBlock {
+            transaction: Default::default(),
+            index: 0,
+            remaining_bytes: 1 << 20,
+            bytes: Default::default(),
+        };
+        let is_admitted = |control: &ControlState, free_bytes| {
+            admission.decide_block(control, &block, free_bytes, "") == ValidationOutcome::Append
+        };
+        control.bulk.last_block_lsn = Lsn(5);
+        assert!(!is_admitted(&control, 100 << 20));
+        control.watermark.lsn = Lsn(5);
+        assert!(is_admitted(&control, 100 << 20));
+        assert!(!is_admitted(&control, 1 << 10));
     }
 }

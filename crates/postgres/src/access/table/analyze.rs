@@ -8,18 +8,19 @@ use std::rc::Rc;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Relation, TableScanDesc, TupleTableSlot};
 use waterline_ipc::block_on;
-use waterline_transaction::{ScanOptions, Snapshot};
-use waterline_types::KeyRange;
+use waterline_transaction::{RowBatch, Scan, ScanOptions, Snapshot};
+use waterline_types::{KeyRange, Result};
 
 use super::scan::ScanDescriptor;
 use super::wide_values::{ToastPointer, replace_wide_values};
 use crate::access::relation::{self, TableLayout};
-use crate::access::scan::{KeySet, RowReader};
 use crate::access::slot;
 use crate::pg::settings;
-use crate::transaction::{self, handle, snapshot};
+use crate::transaction::{self, StorageTransaction, handle, snapshot};
 
 const RUN_COUNT: u32 = 64;
+/// A cold run begins with several consecutive requests to the object store.
+const CONCURRENT_RUN_COUNT: usize = 16;
 /// The sample size of a statistics target of 1,000, ten times the default. Decoding more rows would be wasted.
 const MIN_SUPPLIED_ROWS: u64 = 300_000;
 
@@ -29,8 +30,11 @@ pub struct Sampler {
     /// The ranges that have not been started, the next one last.
     ranges: Vec<KeyRange>,
     run_length: u64,
-    /// The current run, and how many more rows to read from it.
-    run: Option<(RowReader, u64)>,
+    /// The runs that have been started, the current one last.
+    runs: Vec<Scan>,
+    /// The next rows of the current run, and how many more to read from it.
+    batch: RowBatch,
+    remaining_count: u64,
     /// One in this many rows is supplied.
     skip_factor: u64,
     read_count: u64,
@@ -53,12 +57,15 @@ impl Sampler {
         let ends = starts.iter().skip(1).cloned().chain([KeyRange::ALL.end]);
         let mut ranges: Vec<_> = starts.iter().cloned().zip(ends).map(|(start, end)| KeyRange { start, end }).collect();
         ranges.reverse();
+        let run_length = if is_partial { row_limit.div_ceil(RUN_COUNT.into()) } else { u64::MAX };
         Self {
             layout,
             snapshot,
             ranges,
-            run_length: if is_partial { row_limit.div_ceil(RUN_COUNT.into()) } else { u64::MAX },
-            run: None,
+            run_length,
+            runs: Vec::new(),
+            batch: RowBatch::default(),
+            remaining_count: run_length,
             skip_factor: (sample.tiered_row_count.min(row_limit) / MIN_SUPPLIED_ROWS).max(1),
             read_count: 0,
             estimated_row_count: is_partial.then_some(sample.tiered_row_count),
@@ -69,10 +76,10 @@ impl Sampler {
 
     unsafe fn store_next_row(&mut self, table: Relation, slot: *mut TupleTableSlot) -> bool {
         loop {
-            if let Some((reader, remaining_count @ 1..)) = &mut self.run
-                && let Some((_, row)) = reader.next_row()
+            if self.remaining_count > 0
+                && let Some(row) = self.batch.next_row()
             {
-                *remaining_count -= 1;
+                self.remaining_count -= 1;
                 self.read_count += 1;
                 if self.skip_factor == 1
                     || pg_sys::pg_prng_uint64(&raw mut pg_sys::pg_global_prng_state).is_multiple_of(self.skip_factor)
@@ -91,20 +98,37 @@ impl Sampler {
                 }
                 continue;
             }
-            let Some(range) = self.ranges.pop() else { return false };
-            let reader = RowReader::new(
-                self.layout.id,
-                None,
-                KeySet::from_ranges([range]),
-                self.snapshot,
-                ScanOptions {
-                    row_count_hint: self.run_length.try_into().ok(),
-                    is_sample: true,
-                    ..ScanOptions::default()
-                },
-            );
-            self.run = Some((reader, self.run_length));
+            pgrx::check_for_interrupts!();
+            if !transaction::with(|transaction| self.read_batch(transaction)) {
+                return false;
+            }
         }
+    }
+
+    /// Returns false after the last run.
+    fn read_batch(&mut self, transaction: &mut StorageTransaction) -> Result<bool> {
+        if self.remaining_count == 0 {
+            self.runs.pop().into_iter().for_each(|scan| transaction.close_scan(scan));
+            self.remaining_count = self.run_length;
+        }
+        if self.runs.is_empty() {
+            let options = ScanOptions {
+                row_count_hint: self.run_length.try_into().ok(),
+                is_sample: true,
+                ..ScanOptions::default()
+            };
+            let ranges = self.ranges.drain(self.ranges.len().saturating_sub(CONCURRENT_RUN_COUNT)..);
+            self.runs.extend(
+                ranges.map(|range| transaction.open_scan(self.layout.id, range, self.snapshot, options.clone())),
+            );
+            block_on(transaction.start_scans(&mut self.runs))?;
+        }
+        let Some(scan) = self.runs.last_mut() else { return Ok(false) };
+        match block_on(transaction.next_batch(scan))? {
+            Some(batch) => self.batch = batch,
+            None => self.remaining_count = 0,
+        }
+        Ok(true)
     }
 }
 

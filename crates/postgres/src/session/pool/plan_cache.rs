@@ -150,7 +150,9 @@ unsafe extern "C-unwind" fn set_config(call: FunctionCallInfo) -> Datum {
 pub unsafe fn check_time_literal(call: FunctionCallInfo) {
     let text = CStr::from_ptr((*call).args.as_slice(1)[0].value.cast_mut_ptr());
     let mut words = text.to_bytes().split(|byte| !byte.is_ascii_alphabetic());
-    if words.any(|word| RELATIVE_TIME_WORDS.iter().any(|other| word.eq_ignore_ascii_case(other))) {
+    // COPY calls this for each value, and most have no letter.
+    let may_have_letter = text.to_bytes().iter().fold(0, |bits, byte| bits | byte) >= b'@';
+    if may_have_letter && words.any(|word| RELATIVE_TIME_WORDS.iter().any(|other| word.eq_ignore_ascii_case(other))) {
         mark_private();
     }
 }
