@@ -41,7 +41,7 @@ VALUES (nextval('new_order_ids'), :customer_id, now(), now(), 1, 'delivered', 10
 REFUND_SCRIPT = r"""\set order_id random(0, {last_id})
 UPDATE orders SET refunded_amount = total_amount, updated_at = now() WHERE order_id = :order_id;
 """
-WARM_UP_SECONDS = 4
+WARM_UP_SECONDS = 8
 
 
 def measure_cpu_ms(cluster: Cluster) -> Counter[str]:
@@ -59,7 +59,12 @@ def measure_cpu_ms(cluster: Cluster) -> Counter[str]:
 def measure_index_build(cluster: Cluster, definition: str, order_count: int) -> float:
     """Returns the seconds that the build took."""
     start_cpu_ms, start_time = measure_cpu_ms(cluster), time.monotonic()
-    cluster.query(f"CREATE {definition}")
+    with cluster.connect_postgres() as connection:
+        connection.add_notice_handler(
+            lambda notice: print(f"  {time.monotonic() - start_time:.1f} s: {notice.message_primary}")
+        )
+        connection.execute("SET client_min_messages = debug1")
+        connection.execute(f"CREATE {definition}")
     seconds, cpu_ms = time.monotonic() - start_time, measure_cpu_ms(cluster) - start_cpu_ms
     print(f"{definition}: {seconds:.1f} s")
     print("CPU µs per row:", {role: round(1000 * each / order_count, 2) for role, each in cpu_ms.most_common(5)})
@@ -94,7 +99,7 @@ def measure_index_builds(cluster: Cluster, order_count: int, rate: int) -> None:
         seconds = measure_index_build(cluster, definition, order_count)
         if rate:
             cluster.query("DROP INDEX measured")
-            measure_build_beside_orders(cluster, definition, order_count, rate, WARM_UP_SECONDS + 5 + int(2 * seconds))
+            measure_build_beside_orders(cluster, definition, order_count, rate, WARM_UP_SECONDS + 12 + int(2 * seconds))
         cluster.query("DROP INDEX measured")
 
 

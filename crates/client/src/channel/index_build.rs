@@ -90,7 +90,7 @@ async fn list_hot_changes(
 ) -> Result<Vec<Bytes>> {
     let (mut pages, mut keys) =
         (pin!(client.scan_changes(table, range, Direction::Forward, after, through)), Vec::new());
-    while keys.is_empty()
+    while keys.len() < MAX_CHANGED_KEY_COUNT
         && let Some(mut changes) = pages.try_next().await?
     {
         while let Some(change) = changes.get_first() {

@@ -1,7 +1,6 @@
 //! Finds the keys whose rows differ between two views, by comparing the keys and LSNs of the files that have changed.
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -9,7 +8,7 @@ use futures::stream::BoxStream;
 use waterline_types::{KeyRange, Result, TableId};
 
 use super::{SortedRows, View};
-use crate::{DataFile, Projection};
+use crate::DataFile;
 
 struct KeyCursor {
     /// `None` at the end.
@@ -45,11 +44,7 @@ impl View {
             let data_files = view.get_table_files(table).into_iter().flat_map(|files| files.get_data_files().values());
             let files =
                 data_files.filter(|file| !self.has_same_rows(older, file)).chain(view.iter_history_files(table));
-            let batches = view.merge_projected_files(
-                files.cloned().collect(),
-                range.clone(),
-                Projection::Columns(Arc::default()),
-            );
+            let batches = view.merge_keys(files.cloned().collect(), range.clone());
             KeyCursor { batches: Some(batches), rows: SortedRows::default(), index: 0 }
         });
         let mut keys = Vec::new();

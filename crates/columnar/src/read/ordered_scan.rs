@@ -109,13 +109,30 @@ impl View {
 
     pub(super) fn merge_projected_files(
         &self,
-        mut files: Vec<Arc<DataFile>>,
+        files: Vec<Arc<DataFile>>,
         range: KeyRange,
         projection: Projection,
     ) -> BoxStream<'static, Result<SortedRows>> {
-        files.retain(|file| range.overlaps_bounds(&file.min_key, &file.max_key));
+        self.merge_with_options(files, OrderedScanOptions::new(range, Direction::Forward, projection))
+    }
+
+    /// Returns the keys and LSNs of `files` in `range`, and reads far ahead.
+    pub(super) fn merge_keys(
+        &self,
+        files: Vec<Arc<DataFile>>,
+        range: KeyRange,
+    ) -> BoxStream<'static, Result<SortedRows>> {
+        let options = OrderedScanOptions::new(range, Direction::Forward, Projection::Columns(Arc::default()));
+        self.merge_with_options(files, OrderedScanOptions { is_long: true, ..options })
+    }
+
+    fn merge_with_options(
+        &self,
+        mut files: Vec<Arc<DataFile>>,
+        options: OrderedScanOptions,
+    ) -> BoxStream<'static, Result<SortedRows>> {
+        files.retain(|file| options.key_range.overlaps_bounds(&file.min_key, &file.max_key));
         files.sort_by(|left, right| left.min_key.cmp(&right.min_key));
-        let options = OrderedScanOptions::new(range, Direction::Forward, projection);
         Merge::new(self, Box::new(files.into_iter()), options, false, true).into_stream()
     }
 }

@@ -64,7 +64,7 @@ impl View {
         files: Vec<Arc<DataFile>>,
         range: KeyRange,
     ) -> Result<Option<DuplicateKey>> {
-        let mut batches = self.merge_projected_files(files.clone(), range, Projection::Columns(Arc::default()));
+        let mut batches = self.merge_keys(files.clone(), range);
         // No key is empty.
         let mut previous_key = Vec::new();
         while let Some(rows) = batches.try_next().await? {

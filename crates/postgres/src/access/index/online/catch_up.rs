@@ -16,7 +16,7 @@ use crate::pg::ffi::Datums;
 use crate::transaction::catalog::store::Storage;
 
 /// Bounds the rows in memory.
-const ROWS_PER_READ: usize = 2048;
+const ROWS_PER_READ: usize = 8192;
 
 struct Entry {
     row: Bytes,
@@ -24,14 +24,14 @@ struct Entry {
 }
 
 impl Build {
-    /// Returns the number of changed rows, or `usize::MAX - 1` if the round could only reach the watermark.
+    /// Returns the number of changed rows. If the page servers have evicted changes, it reaches only the watermark.
     pub(super) unsafe fn run_round(&mut self, storage: &mut Storage) -> Result<usize> {
         let lsn = block_on(storage.fetch_read_position())?.lsn;
         match self.apply_changes(storage, lsn, ChangeSource::PageServers) {
             Err(error) if error.kind == ErrorKind::BelowHorizon => {
                 block_on(storage.rollback())?;
                 let watermark = block_on(storage.wait_for_fold(self.source.lsn.next()))?;
-                self.apply_changes(storage, watermark, ChangeSource::ColumnFiles).map(|_| usize::MAX - 1)
+                self.apply_changes(storage, watermark, ChangeSource::ColumnFiles)
             }
             result => result,
         }

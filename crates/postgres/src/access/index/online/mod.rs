@@ -9,7 +9,7 @@ mod catch_up;
 mod tasks;
 mod workers;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pgrx::pg_sys::{self, Relation};
@@ -29,8 +29,9 @@ use crate::transaction::{self, bulk, snapshot, spill};
 const ESTIMATED_ENTRY_BYTES: usize = 32;
 /// More entries than this are written as files even if the log could hold them, so that they evict few hot rows.
 const MAX_ROW_COMMIT_BYTES: usize = 64 << 20;
-/// Writers are excluded once a round has had at most this many changed rows.
-const MAX_LAST_ROUND_ROW_COUNT: usize = 256;
+/// Writers are excluded after a round that is this short, or after this many that were no shorter than an earlier one.
+const SHORT_ROUND_DURATION: Duration = Duration::from_millis(20);
+const MAX_STALLED_ROUND_COUNT: u32 = 8;
 const MAX_ATTEMPT_COUNT: u32 = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -59,7 +60,7 @@ pub unsafe fn build_concurrently(table: Relation, index: Relation) {
         workers::run_tasks(&mut build);
         build.run_with_retries(|build, storage| build.attach_files(storage));
     }
-    build.run_rounds();
+    build.run_with_retries(|build, storage| build.run_round(storage));
     // New writers would queue behind a long one, and the rows that change during the wait would lengthen the last round.
     ddl::peers::acquire_locks(&[ddl::locks::HeldLock::for_barrier((*table).rd_id).with_mode(pg_sys::ShareLock)]);
     wait_for_local_writers(table);
@@ -205,13 +206,14 @@ impl Build {
 
     /// Catches up until the rounds are short or stop getting shorter.
     unsafe fn run_rounds(&mut self) {
-        let mut previous_count = usize::MAX;
-        loop {
+        let (mut min_duration, mut stalled_count) = (Duration::MAX, 0);
+        while min_duration > SHORT_ROUND_DURATION && stalled_count < MAX_STALLED_ROUND_COUNT {
+            let start_time = Instant::now();
             let row_count = self.run_with_retries(|build, storage| build.run_round(storage));
-            if row_count <= MAX_LAST_ROUND_ROW_COUNT || row_count >= previous_count {
-                return;
-            }
-            previous_count = row_count;
+            let duration = start_time.elapsed();
+            pgrx::debug1!("indexed {row_count} changed rows through LSN {} in {duration:?}", self.source.lsn);
+            stalled_count += u32::from(duration >= min_duration);
+            min_duration = min_duration.min(duration);
         }
     }
 }
