@@ -34,6 +34,7 @@ pub use self::lock_order::record_key_share_lock;
 pub use self::ordered::{StatementScope, queue_returns, require_checks};
 pub use self::page::{create_page, invalidate_cluster_state, read_page, refresh_page};
 pub use self::ranges::RangeCache;
+use self::ranges::Refill;
 pub use self::scans::install_scan_refresh;
 pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
 use crate::ddl::locks::HeldLock;
@@ -205,7 +206,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
                 prepare_side_effect(SideEffect::Ordered);
             }
             crate::transaction::speculation::take_sequence_value(id.0.into(), || {
-                get_state().sequence_ranges.take_value(id).unwrap_or_else(|| refill_range(sequence.0))
+                get_state().sequence_ranges.take_value(id).unwrap_or_else(|refill| refill_range(sequence.0, refill))
             })
         };
         unchecked::save_values(id, value);
@@ -221,7 +222,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
 
 /// One backend at a time asks the log, so that the node's values ascend. Returns the next value.
 #[cold]
-unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
+unsafe fn refill_range(relation: pg_sys::Relation, mut refill: Refill) -> i64 {
     let (sequence, ranges) = (get_sequence_id(relation), &get_state().sequence_ranges);
     let (definition, cache_size) = get_definition(relation);
     // The log does not keep the state from before an allocation, so the call that causes one cannot be undone.
@@ -229,9 +230,14 @@ unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
     let lock = HeldLock::for_local_purpose(REFILL_LOCK_PURPOSE, sequence.0);
     lock.acquire();
     loop {
-        if let Some(value) = ranges.take_value(sequence) {
-            lock.release();
-            return value;
+        if refill == Refill::Required {
+            match ranges.take_value(sequence) {
+                Ok(value) => {
+                    lock.release();
+                    return value;
+                }
+                Err(next_refill) => refill = next_refill,
+            }
         }
         let now = pg_sys::GetCurrentTimestamp();
         let count = ranges.choose_count(sequence, cache_size, definition.get_max_preallocated_count(), now);
@@ -242,11 +248,14 @@ unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
                 let position = store::run_separately(|storage| block_on(storage.fetch_read_position()));
                 crate::transaction::catalog::progress::wait_for_schema(position.schema_lsn);
                 let range = response.sequence_range.expect("the receipt of an allocation has a range");
-                ranges.store_range(sequence, range, definition.increment, response.lsn, now);
+                ranges.store_range(sequence, range, &definition, response.lsn, now);
             }
+            // Other nodes have taken the last ranges, but this one still has values.
+            Err(error) if error.kind == ErrorKind::SequenceExhausted && refill == Refill::Early => {}
             Err(error) if error.kind == ErrorKind::SequenceExhausted => raise_exhausted(relation, &definition),
             Err(error) => raise_error(error),
         }
+        refill = Refill::Required;
     }
 }
 

@@ -1,7 +1,7 @@
 //! The ranges that the log has granted to this node for sequences with CACHE 2 or more, in shared memory.
 //!
 //! A range starts at the sequence's CACHE size and doubles while ranges are used up quickly, so a busy sequence rarely
-//! waits for the log.
+//! waits for the log. One call fetches the successor of a large range before that is used up, so the other calls never wait.
 
 use std::cell::UnsafeCell;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,9 +13,12 @@ use waterline_types::{Lsn, SequenceId};
 const SLOT_COUNT: usize = 16381;
 /// A range that lasted less than this is followed by a larger one.
 const TARGET_DURATION_MICROSECONDS: i64 = 250_000;
-/// From this size on a range should last longer, because each new one stalls its users and needs a key reservation.
+/// From this size on a range should last longer, because each new one needs a key reservation.
 const BUSY_COUNT: u32 = 128;
 const BUSY_TARGET_DURATION_MICROSECONDS: i64 = 3_000_000;
+/// The successor of a range of at least this size is fetched when `1 / PREFETCH_DIVISOR` of its values remain.
+const MIN_PREFETCHED_COUNT: u32 = 1024;
+const PREFETCH_DIVISOR: u32 = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
@@ -26,10 +29,21 @@ struct Entry {
     increment: i64,
     remaining_count: u32,
     granted_count: u32,
+    /// The `remaining_count` at which a call fetches the next range. 0 once one has been told to.
+    prefetch_count: u32,
     granted_at_microseconds: i64,
     grant_lsn: Lsn,
     /// The last reset of any sequence of the slot.
     reset_lsn: Lsn,
+}
+
+/// Why a call must fetch a range before it takes a value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Refill {
+    /// No value is left.
+    Required,
+    /// Other calls go on with the remaining values. At most one call gets this for each range.
+    Early,
 }
 
 #[repr(align(64))]
@@ -60,13 +74,18 @@ impl RangeCache {
     }
 
     #[inline]
-    pub fn take_value(&self, sequence: SequenceId) -> Option<i64> {
+    pub fn take_value(&self, sequence: SequenceId) -> Result<i64, Refill> {
         self.with_slot(sequence, |entry| {
-            (entry.sequence == sequence && entry.remaining_count > 0).then(|| {
-                entry.remaining_count -= 1;
-                let following_value = entry.next_value.wrapping_add(entry.increment);
-                std::mem::replace(&mut entry.next_value, following_value)
-            })
+            if entry.sequence != sequence || entry.remaining_count == 0 {
+                return Err(Refill::Required);
+            }
+            if entry.remaining_count <= entry.prefetch_count {
+                entry.prefetch_count = 0;
+                return Err(Refill::Early);
+            }
+            entry.remaining_count -= 1;
+            let following_value = entry.next_value.wrapping_add(entry.increment);
+            Ok(std::mem::replace(&mut entry.next_value, following_value))
         })
     }
 
@@ -106,29 +125,39 @@ impl RangeCache {
         count.min(max_count).max(min_count)
     }
 
-    /// Stores the range that the record at `lsn` granted, unless the sequence may have been reset since.
+    /// Stores the range that the record at `lsn` granted, unless the sequence may have been reset since. The remaining
+    /// values of the previous range are kept if `range` continues them, and are otherwise skipped.
     pub fn store_range(
         &self,
         sequence: SequenceId,
         range: SequenceRange,
-        increment: i64,
+        definition: &SequenceDefinition,
         lsn: Lsn,
         now_microseconds: i64,
     ) {
+        let increment = definition.increment;
+        // An early refill must not be the one that exhausts the sequence or restarts its cycle.
+        let next_range_end = i128::from(range.first) + 4 * i128::from(range.count) * i128::from(increment);
+        let can_prefetch = range.count >= MIN_PREFETCHED_COUNT
+            && (definition.min_value.into()..=definition.max_value.into()).contains(&next_range_end);
         self.with_slot(sequence, |entry| {
-            if entry.reset_lsn < lsn {
-                *entry = Entry {
-                    sequence,
-                    next_value: range.first,
-                    has_returned_value: false,
-                    increment,
-                    remaining_count: range.count,
-                    granted_count: range.count,
-                    granted_at_microseconds: now_microseconds,
-                    grant_lsn: lsn,
-                    reset_lsn: entry.reset_lsn,
-                };
+            if entry.reset_lsn >= lsn {
+                return;
             }
+            let previous_end = i128::from(entry.next_value) + i128::from(entry.remaining_count) * i128::from(increment);
+            let is_continued = entry.sequence == sequence
+                && (1..u32::MAX - range.count).contains(&entry.remaining_count)
+                && previous_end == range.first.into();
+            // The older values keep their `grant_lsn`, so that a reset between the two grants still discards them.
+            if !is_continued {
+                let reset_lsn = entry.reset_lsn;
+                *entry = Entry { sequence, next_value: range.first, increment, grant_lsn: lsn, reset_lsn, ..Entry::default() };
+            }
+            entry.remaining_count += range.count;
+            // `granted_count` exceeds `remaining_count` once a value has been used.
+            entry.granted_count = entry.remaining_count + u32::from(is_continued);
+            entry.prefetch_count = if can_prefetch { range.count / PREFETCH_DIVISOR } else { 0 };
+            entry.granted_at_microseconds = now_microseconds;
         });
     }
 
