@@ -112,7 +112,7 @@ impl Transcoder {
         let mut accumulator = Accumulator::new(&manifest, context.node.data_directory.clone());
         let (mut batches, _feed_task) = self.start_feed(published.restart_lsn);
         let interval = Duration::from_millis(context.config.settings.fold_interval_ms);
-        let mut due_time = Instant::now();
+        let (mut due_time, mut is_behind) = (Instant::now(), false);
         let max_staged_bytes = context.config.get_max_staged_bytes();
         // The intents on disk that belong to the fold in progress.
         let mut folding_bytes = 0;
@@ -135,10 +135,11 @@ impl Transcoder {
             // A bulk job waits for the room that a fold frees in the log.
             let is_due = due_time <= Instant::now() || accumulator.get_job_file_bytes() >= job_file_bytes;
             if self.folds.is_empty() && (is_full || is_requested || is_due && accumulator.has_changes()) {
+                let is_urgent = is_full || is_requested || is_behind || accumulator.get_job_file_bytes() > 0;
                 due_time = Instant::now() + interval;
                 let (publisher, input) = (self.publisher.clone(), accumulator.take_fold());
                 folding_bytes = input.get_staged_bytes();
-                self.folds.spawn_blocking(move || publisher.publish_fold(&input));
+                self.folds.spawn_blocking(move || publisher.publish_fold(&input, is_urgent || folding_bytes > 0));
                 continue;
             }
             tokio::select! {
@@ -151,7 +152,7 @@ impl Transcoder {
                     }
                 }
                 Some(result) = self.folds.join_next() => {
-                    folding_bytes = 0;
+                    (folding_bytes, is_behind) = (0, due_time <= Instant::now());
                     published = result.map_err(|cause| error!(Internal, "the fold panicked: {cause}"))??;
                 }
                 Some(request) = self.requests.recv() => self.waiting_requests.push(request),

@@ -9,8 +9,8 @@ use tokio::runtime::Handle;
 use waterline_columnar::FileId;
 use waterline_columnar::manifest::rpc::{BeginFold, MetadataRequest, PublishFold, RENEWAL_INTERVAL};
 use waterline_columnar::manifest::{Manifest, NewFiles};
-use waterline_protocol::NodeContext;
 use waterline_protocol::singleton::SingletonClient;
+use waterline_protocol::{NodeContext, Role};
 use waterline_types::record::Watermark;
 use waterline_types::{Error, ErrorKind, Result, error};
 
@@ -18,6 +18,8 @@ use super::{FoldInput, FoldOptions, FoldPlan};
 use crate::TargetStore;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Folding takes about a fortieth of a transaction's CPU time, and has two passes that run side by side.
+const CORES_PER_ROUTINE_THREAD: usize = 16;
 
 pub struct Publisher {
     pub context: NodeContext,
@@ -38,11 +40,26 @@ impl Publisher {
         }
     }
 
+    /// On a compute node's machine, a burst on all cores would stall transactions, so a routine fold uses few threads
+    /// (`journal/decisions/tail-latency.md`).
+    fn plan_fold<'a>(&self, input: &'a FoldInput, is_urgent: bool) -> Result<FoldPlan<'a>> {
+        let NodeContext { config, node, .. } = &self.context;
+        if is_urgent || !config.iter_nodes(Role::Compute).any(|other| other.get_host() == node.get_host()) {
+            return FoldPlan::new(input, self.options);
+        }
+        let thread_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_ROUTINE_THREAD);
+        let concurrent_partition_count = self.options.concurrent_partition_count.min(thread_count);
+        let sort_pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build();
+        let sort_pool = sort_pool.map_err(|cause| error!(Io, "cannot start {thread_count} sort threads: {cause}"))?;
+        sort_pool.install(|| FoldPlan::new(input, FoldOptions { concurrent_partition_count, ..self.options }))
+    }
+
     /// Blocks until the manifest's watermark is the fold's. After an error the caller restarts from the manifest.
-    pub fn publish_fold(self: &Arc<Self>, input: &FoldInput) -> Result<Watermark> {
+    /// `is_urgent` says that something waits for the fold, or that the previous one outlasted its interval.
+    pub fn publish_fold(self: &Arc<Self>, input: &FoldInput, is_urgent: bool) -> Result<Watermark> {
         let start_time = Instant::now();
         let begin = BeginFold { min_file_id: FileId::generate() };
-        let plan = FoldPlan::new(input, self.options)?;
+        let plan = self.plan_fold(input, is_urgent)?;
         let sort_duration = start_time.elapsed();
         let mut renewal = self.renew_publication_lock(begin);
         let (job_files, row_files, deletes) = std::thread::scope(|scope| {
