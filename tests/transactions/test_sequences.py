@@ -47,6 +47,43 @@ def test_resets_discard_the_ranges_of_other_nodes(shared_cluster: Cluster):
         assert second.execute("SELECT currval('cached'), lastval(), last_value FROM cached").fetchall() == [(7, 7, 7)]
 
 
+@pytest.mark.parametrize("increment", [1, -3])
+def test_early_refills_leave_no_gap_on_one_node(shared_cluster: Cluster, increment: int):
+    name = f"dense_{abs(increment)}"
+    shared_cluster.query(f"CREATE SEQUENCE {name} INCREMENT {increment} START {increment} CACHE 1024")
+    # The call after these is the first early refill.
+    shared_cluster.query(f"SELECT max(nextval('{name}')) FROM generate_series(1, 960)")
+    assert shared_cluster.query(f"SELECT last_value FROM {name}", compute_index=1) == [(1024 * increment,)]
+    assert shared_cluster.query(f"SELECT nextval('{name}')") == [(961 * increment,)]
+    assert shared_cluster.query(f"SELECT last_value FROM {name}") == [(961 * increment,)]
+    assert shared_cluster.query(f"SELECT last_value / {increment} >= 2048 FROM {name}", compute_index=1) == [(True,)]
+
+    def take_values(_: int) -> list[int]:
+        return shared_cluster.query(
+            f"SELECT array_agg(nextval('{name}') / {increment}) FROM generate_series(1, 20000)"
+        )[0][0]
+
+    with ThreadPoolExecutor() as pool:
+        value_lists = list(pool.map(take_values, range(4)))
+    assert all(values == sorted(values) for values in value_lists)
+    assert sorted(value for values in value_lists for value in values) == list(range(962, 80_962))
+
+
+def test_early_refill_respects_other_nodes_resets_and_bounds(shared_cluster: Cluster):
+    with shared_cluster.connect_postgres(0) as first, shared_cluster.connect_postgres(1) as second:
+        first.execute("CREATE SEQUENCE early CACHE 1024; CREATE SEQUENCE scarce CACHE 1024 MAXVALUE 5000")
+        first.execute("SELECT nextval('early'), nextval('scarce') FROM generate_series(1, 960)")
+        assert fetch_value(second, "SELECT nextval('early')") == 1025
+        assert fetch_value(first, "SELECT nextval('early')") == 2049
+        first.execute("SELECT nextval('early') FROM generate_series(1, 10000)")
+        second.execute("SELECT setval('early', 7)")
+        assert fetch_value(first, "SELECT nextval('early')") == 8
+
+        with pytest.raises(errors.SequenceGeneratorLimitExceeded):
+            second.execute("SELECT nextval('scarce') FROM generate_series(1, 5000)")
+        assert fetch_value(first, "SELECT max(nextval('scarce')) FROM generate_series(1, 64)") == 1024
+
+
 def test_identity_added_to_a_populated_table_continues_on_other_nodes(shared_cluster: Cluster):
     shared_cluster.query("CREATE TABLE numbered AS SELECT generate_series(1, 3) AS value")
     shared_cluster.query("ALTER TABLE numbered ADD id int GENERATED ALWAYS AS IDENTITY")

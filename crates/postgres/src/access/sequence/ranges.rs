@@ -151,7 +151,14 @@ impl RangeCache {
             // The older values keep their `grant_lsn`, so that a reset between the two grants still discards them.
             if !is_continued {
                 let reset_lsn = entry.reset_lsn;
-                *entry = Entry { sequence, next_value: range.first, increment, grant_lsn: lsn, reset_lsn, ..Entry::default() };
+                *entry = Entry {
+                    sequence,
+                    next_value: range.first,
+                    increment,
+                    grant_lsn: lsn,
+                    reset_lsn,
+                    ..Entry::default()
+                };
             }
             entry.remaining_count += range.count;
             // `granted_count` exceeds `remaining_count` once a value has been used.
