@@ -1,6 +1,5 @@
-"""The gateway's event loops poll, and keep their own cores, only while they have work."""
+"""The gateway's event loops poll only while they have work."""
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,9 +14,7 @@ SAMPLE_SECONDS = 2
 
 @pytest.fixture(scope="module")
 def shared_cluster(start_shared_cluster) -> Cluster:
-    return start_shared_cluster(
-        {"settings.gateway_threads": LOOP_COUNT, "settings.enable_core_binding": True}, computes=1
-    )
+    return start_shared_cluster({"settings.gateway_threads": LOOP_COUNT}, computes=1)
 
 
 def list_threads(cluster: Cluster, name: str) -> list[Path]:
@@ -54,19 +51,3 @@ def test_idle_gateway_sleeps(shared_cluster: Cluster) -> None:
         wait_until(lambda: measure_core_share(loops) / LOOP_COUNT < 0.01, "the mean loop to use under 1% of a core")
         # This thread sends the heartbeats and probes, whose system calls are slow on a loaded machine.
         wait_until(lambda: measure_core_share(storage_threads) < 0.1, "the storage thread to use under 10% of a core")
-
-
-def test_idle_gateway_releases_its_cores(shared_cluster: Cluster) -> None:
-    threads = list_threads(shared_cluster, "gateway") + list_threads(shared_cluster, "gateway-storage")
-    allowed_cores = os.sched_getaffinity(shared_cluster.get_node_status("compute-0")["pid"])
-
-    def are_threads_unbound() -> bool:
-        return all(os.sched_getaffinity(int(thread.name)) == allowed_cores for thread in threads)
-
-    # A small or saturated machine binds nothing, so the load also ends after a fixed time.
-    end_time = time.monotonic() + SAMPLE_SECONDS
-    with shared_cluster.connect_postgres() as connection:
-        connection.execute("CREATE TABLE items (id int PRIMARY KEY)")
-        while are_threads_unbound() and time.monotonic() < end_time:
-            connection.execute("DO $$ BEGIN FOR i IN 1..200 LOOP PERFORM FROM items WHERE id = i; END LOOP; END $$")
-    wait_until(are_threads_unbound, "every gateway thread to be allowed on all cores")

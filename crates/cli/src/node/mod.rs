@@ -14,7 +14,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Args;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use waterline_protocol::core_binding::spawn_core_binder;
 use waterline_protocol::{NodeContext, Role};
 
 pub use self::logging::LogOptions;
@@ -61,17 +60,11 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     tracing::info!(version = env!("CARGO_PKG_VERSION"), "starting");
     match context.node.role {
         Role::ObjectStore => waterline_s3_server::run(context),
-        Role::Log => {
-            spawn_core_binder(&context, &["log"], Vec::new);
-            waterline_log::run(context)
-        }
+        Role::Log => waterline_log::run(context),
         Role::Metadata => waterline_metadata::run(context),
         Role::Transcoder => waterline_transcoder::run(context),
         Role::Compactor => waterline_transcoder::run_compactor(context),
-        Role::Pageserver => {
-            spawn_core_binder(&context, &["requests"], Vec::new);
-            waterline_pageserver::run(context)
-        }
+        Role::Pageserver => waterline_pageserver::run(context),
         Role::Query => waterline_query::run(context),
         Role::Compute => waterline_compute::run(context),
     }
