@@ -1,5 +1,7 @@
 # Why a third of the cores were idle
 
+The commit "Remove core binding" deleted this mechanism. [The open loop's tail](tail-latency.md) corrects the cause given here.
+
 **Problem.** With the event loops, the function form stopped at 70,000 a second and 21 of 32 cores, with no thread above 65% except the one that polls.
 
 **Method.** An idle 32-core virtual machine, a release build, one compute node, 400,000 orders, `pgbench` with 512 clients, and 3.6 s after a warm-up. Each thread's running and waiting time came from
