@@ -5,7 +5,7 @@
 - **Cause:** The local snapshot was always taken again after the wait, so the wait's position fitted its catalog rows only without DDL.
 - **Fix:** The transaction always reads at the wait's position. The position precedes planning, so new indexes and rewritten tables are handled as for a later statement.
   The local snapshot stays if the history head at that position has the version that was visible before the snapshot. Otherwise it is taken again, and must have that version.
-- **The same mistake:** A Parse message takes a block's snapshot in PostgreSQL, but the position waited for the first execution. It now follows parse analysis. A statement that fails before that still fixes none.
+- **The same mistake:** A Parse message takes a block's snapshot in PostgreSQL, but the position waited for the first execution. It now follows parse analysis.
 - **Limit:** If DDL commits between the local snapshot and the wait's position, which are about 0.1 s apart, and again later in the wait, neither snapshot fits: 40001.
 - **Rejected:** Building a local snapshot for the position from a shared ring of the entries' transaction ids. Its id list could exceed the array into which a parallel worker copies it.
 - **Wrong guess:** That changing the position was enough. Catalog tables would then have shown DDL whose rows the position lacks.

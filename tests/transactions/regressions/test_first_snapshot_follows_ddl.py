@@ -24,6 +24,7 @@ class Case:
     query: str = "SELECT amount FROM prices"
     expected: bytes = b"10"
     is_empty_in_postgres: bool = False
+    replaces_storage: bool = False
 
 
 CASES = {
@@ -38,9 +39,14 @@ CASES = {
         "INSERT INTO prices SELECT 2, amount + 10 FROM prices; SELECT id FROM prices WHERE amount = 20",
         b"2",
     ),
-    "cluster": Case("CLUSTER prices USING prices_pkey"),
-    "truncate": Case("TRUNCATE prices; INSERT INTO prices VALUES (1, 12)", is_empty_in_postgres=True),
-    "new_type": Case("ALTER TABLE prices ALTER amount TYPE bigint", expected=b"40001", is_empty_in_postgres=True),
+    "cluster": Case("CLUSTER prices USING prices_pkey", replaces_storage=True),
+    "truncate": Case(
+        "TRUNCATE prices; INSERT INTO prices VALUES (1, 12)", is_empty_in_postgres=True, replaces_storage=True
+    ),
+    "truncate_and_key_read": Case(
+        "TRUNCATE prices", "SELECT amount FROM prices WHERE id = 1", is_empty_in_postgres=True, replaces_storage=True
+    ),
+    "new_type": Case("ALTER TABLE prices ALTER amount TYPE bigint", is_empty_in_postgres=True, replaces_storage=True),
 }
 
 
@@ -93,7 +99,10 @@ def test_snapshot_precedes_wait(
 ) -> None:
     case = CASES[case_name]
     outcome = run_behind_ddl(servers, waiter, holder, f"{BEGIN_SQL}; {case.query}; COMMIT", case.ddl)
-    assert outcome == (None if servers.is_postgres and case.is_empty_in_postgres else case.expected)
+    if servers.is_postgres:
+        assert outcome == (None if case.is_empty_in_postgres else case.expected)
+    else:
+        assert outcome == (b"40001" if case.replaces_storage else case.expected)
 
 
 def test_prepared_serializable_query_avoids_new_index(
@@ -135,11 +144,29 @@ def test_dump_of_exported_snapshot(servers: Servers, waiter: psycopg.Connection,
 def test_catalog_matches_rows_after_ddl_before_wait(
     servers: Servers, waiter: psycopg.Connection, holder: psycopg.Connection, later_ddl: str
 ) -> None:
-    """The failed query takes the local snapshot, and ends before it has a position."""
+    """The failed query takes the snapshot."""
     waiter.execute(f"{BEGIN_SQL}; SAVEPOINT first")
     with pytest.raises(psycopg.errors.UndefinedTable):
         waiter.execute("SELECT FROM missing")
     waiter.execute("ROLLBACK TO first")
     holder.execute("UPDATE prices SET amount = 20; CREATE TABLE added ()")
     outcome = run_behind_ddl(servers, waiter, holder, CATALOG_QUERY, later_ddl)
-    assert outcome == (b"10/0" if servers.is_postgres else b"40001" if later_ddl else b"20/1")
+    assert outcome == b"10/0"
+
+
+@pytest.mark.parametrize("is_one_message", [False, True])
+@pytest.mark.parametrize("statement", ["SELECT missing FROM prices", "SELECT 'x'::int", "DROP TABLE missing"])
+def test_failed_first_statement_fixes_snapshot(
+    waiter: psycopg.Connection, holder: psycopg.Connection, statement: str, is_one_message: bool
+) -> None:
+    for level, expected in (("REPEATABLE READ", 10), ("SERIALIZABLE", 11)):
+        statements = [f"BEGIN ISOLATION LEVEL {level}", "SAVEPOINT first", "SAVEPOINT second", statement]
+        with pytest.raises((psycopg.ProgrammingError, psycopg.DataError)):
+            for message in ["; ".join(statements)] if is_one_message else statements:
+                waiter.execute(message.encode())
+        holder.execute("UPDATE prices SET amount = amount + 1")
+        waiter.execute("ROLLBACK TO first")
+        assert waiter.execute("SELECT amount FROM prices WHERE id = 1").fetchall() == [(expected,)]
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            waiter.execute("UPDATE prices SET amount = 0")
+        waiter.execute("ROLLBACK")

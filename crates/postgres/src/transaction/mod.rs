@@ -7,6 +7,7 @@ pub mod barrier;
 pub mod block_locks;
 pub mod bulk;
 pub mod catalog;
+mod first_statement;
 pub mod gateway;
 pub mod handle;
 pub mod lock_releases;
@@ -322,6 +323,7 @@ unsafe fn end_transaction() {
     table::clear_wide_values();
     table::deleted_versions::clear_versions();
     snapshot::end_transaction();
+    first_statement::end_transaction();
     crate::transaction::waits::end_transaction();
     crate::access::sequence::clear_old_values();
     crate::pg::huge_pages::count_transaction();
@@ -399,6 +401,7 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     if event == SUBXACT_EVENT_ABORT_SUB {
         table_waits::accept_outcome();
         epochs::resume_current_epoch();
+        first_statement::abort_subtransaction();
     }
     let mut session = SESSION.borrow_mut();
     let Some(session) = &mut *session else { return };

@@ -23,7 +23,7 @@ use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::catalog::{FIRST_USER_OID, freshness, local_snapshots, progress};
 use crate::transaction::waits::epochs::{self, Epoch};
 use crate::transaction::waits::queue_waits;
-use crate::transaction::{self, lock_releases, parallel, past, speculation};
+use crate::transaction::{self, first_statement, lock_releases, parallel, past, speculation};
 
 /// The snapshots of one client message share a read position, since no commit that the client has heard of can be
 /// missing from it. They ask again after a possible wait for a table lock and, so that a polling loop sees new commits,
@@ -217,13 +217,12 @@ unsafe fn get_transaction_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
     end_speculation();
     let active_snapshot = if pg_sys::ActiveSnapshotSet() { pg_sys::GetActiveSnapshot() } else { snapshot };
     let snapshots = [pg_sys::GetTransactionSnapshot(), active_snapshot, snapshot];
-    // Parsing or the validation of a cached plan may have waited for a table lock.
-    let Some(wait_position) = epochs::find_position(epochs::get_epoch(snapshots[0])) else {
+    let Some(lsn) = first_statement::resolve_position(snapshots[0]) else {
         return set_transaction_lsn(local_snapshots::align_snapshots(&snapshots).lsn);
     };
-    local_snapshots::align_snapshots_with_wait(&snapshots, wait_position.lsn);
-    import_position(wait_position.lsn);
-    wait_position.lsn
+    local_snapshots::align_snapshots_with_wait(&snapshots, lsn);
+    import_position(lsn);
+    lsn
 }
 
 /// Makes the transaction read at the position of another one's exported snapshot.

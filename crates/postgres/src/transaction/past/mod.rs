@@ -60,6 +60,13 @@ unsafe fn has_storage_of_position(relation: Relation, lsn: Lsn) -> bool {
     if lsn >= crate::ddl::get_schema_lsn() {
         return layout.id == relation::get_storage_id(table.as_ptr()) && !has_new_storage(relation);
     }
+    // After a wait for TRUNCATE, PostgreSQL reads no rows. The catalog does not distinguish TRUNCATE from other rewrites.
+    if super::first_statement::has_waited()
+        && settings::get_read_lsn().is_none()
+        && layout.id != relation::get_storage_id(table.as_ptr())
+    {
+        return false;
+    }
     match find_storage_at(table.oid(), lsn) {
         // As in PostgreSQL, a snapshot sees a later table as empty.
         None => settings::get_read_lsn().is_none(),
