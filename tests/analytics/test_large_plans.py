@@ -7,6 +7,7 @@ import pytest
 
 from analytics.test_query_server import ENDLESS_QUERIES
 from harness import Cluster, wait_until
+from harness.bucket import list_current_files
 from harness.engines import Row, normalize_rows
 from harness.paths import WATERLINE_BINARY
 
@@ -176,6 +177,57 @@ def test_spilled_join_keeps_unmatched_rows(cluster: Cluster, key: str, counter: 
         check_queries(cluster, [sql])
         assert get_counter(cluster, counter) > old_count
     assert get_counter(cluster, "query_spilling_retries") == 0
+
+
+def test_underestimated_join_spills_after_another_branch_returned_rows(cluster: Cluster) -> None:
+    cluster.tier()
+    wait_for_plan(cluster, "TABLE orders", "recent_rows=0")
+    # Each condition is true, and lowers the estimate.
+    condition = " AND ".join(f"id % {divisor} / {divisor} = 0" for divisor in range(2, 9))
+    sql = f"""SELECT 1 UNION ALL SELECT sum(length(body || number))
+              FROM (SELECT id + 1 AS key, repeat(note, 40) AS body FROM orders WHERE {condition}) AS o
+              JOIN lines ON lines.id = o.key"""
+    old_count = get_counter(cluster, "query_spilled_joins")
+    assert sorted(cluster.query(sql, "query-server")) == query_locally(cluster, sql)
+    assert get_counter(cluster, "query_spilled_joins") > old_count
+
+
+@pytest.mark.xfail(strict=True, reason="other: A query server's join can fail if the rows of one key exceed memory.")
+def test_join_spills_the_rows_of_one_key(start_cluster) -> None:
+    cluster = start_cluster({"query.memory_budget": "256MiB"}, computes=1)
+    rows = "(SELECT {} AS key, repeat('x', {}) || id AS body FROM generate_series(1, {}) AS id)"
+    left, right = rows.format("least(id, 1)", 1000, 200_000), rows.format("id", 1, 250_000)
+    sql = f"SELECT count(a.body || b.body) FROM {left} AS a RIGHT JOIN {right} AS b USING (key)"
+    assert cluster.query(sql, "query-server") == [(200_000,)]
+
+
+def test_cached_aggregates_and_range_joins_apply_key_deletes(start_cluster) -> None:
+    cluster = start_cluster({"settings.fold_interval_ms": 3_600_000}, computes=1)
+    cluster.kill_node("compactor-0")
+    cluster.query("CREATE TABLE ledger (id int PRIMARY KEY, amount int)")
+    cluster.query("INSERT INTO ledger SELECT generate_series(1, 140000), 1")
+    cluster.tier()
+    queries = {
+        "SELECT sum(amount) FROM ledger": "CachedAggregateExec",
+        "SELECT sum(a.amount) FROM ledger AS a JOIN ledger AS b USING (id)": "RangeExec",
+    }
+
+    def check_sums(expected_sum: int) -> None:
+        wait_for_plan(cluster, "TABLE ledger", "recent_rows=0")
+        for sql, operator in queries.items():
+            wait_for_plan(cluster, sql, operator)
+            assert cluster.query(sql, "query-server") == [(expected_sum,)]
+
+    check_sums(140_000)
+    contents = {path: path.read_bytes() for path in list_current_files(cluster) if "system" not in path.parts}
+    for path in contents:
+        path.unlink()
+    cluster.query("UPDATE ledger SET amount = -1 WHERE id IN (65536, 65537); DELETE FROM ledger WHERE id = 140000")
+    cluster.tier()
+    assert "key-deletes" in cluster.run_command("files", "--json")
+    for path, content in contents.items():
+        path.write_bytes(content)
+    check_sums(139_995)
 
 
 def test_short_statement_passes_long_ones(cluster: Cluster) -> None:

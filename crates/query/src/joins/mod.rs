@@ -4,6 +4,7 @@ mod filters;
 mod range_boundaries;
 mod ranges;
 mod spill;
+mod union_branches;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ pub use self::filters::{ScanFilter, add_join_filters};
 pub use self::range_boundaries::MIN_RANGE_ROW_COUNT;
 pub use self::ranges::RangePlanner;
 pub use self::spill::{can_spill_join, execute_spilling_join};
+pub use self::union_branches::partition_union_joins;
 use crate::operator::Plan;
 
 fn get_column_index(expression: &Arc<dyn PhysicalExpr>) -> Option<usize> {
