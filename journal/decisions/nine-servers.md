@@ -53,7 +53,7 @@ The third delay's 5.6 s is the rest of a backlog that began 10 s before it, and 
 Two changes were made. The allowance of 75 instead of 25 ms accounts for the first row, in which the limit never fell. The second row's commits exceed that too, so it shows the other
 change: a node whose commits are slow at the lowest limit takes their latency as its baseline, instead of waiting one to two minutes for the old one to expire.
 
-The cost is in overload, where locks are held for longer. 7,488 connections in a closed loop ran at 54,000 to 106,000 a second, but some transactions queued for up to 29 s, and that queue drained at
+The cost is in overload, where locks are held for longer, which started [a convoy](increment-convoy.md). 7,488 connections in a closed loop ran at 54,000 to 106,000 a second, but some transactions queued for up to 29 s, and that queue drained at
 115 a second after the load had ended. That run's row counts were 341 orders short, because they were taken before it had drained. A second count was exact in all three engines.
 
 | Not built | Why |

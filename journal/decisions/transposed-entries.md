@@ -38,3 +38,18 @@ An entry of 400 commits is 2 ms later, so entries under 128 commits, which is ab
 
 **Question.** Do the smaller entries raise the highest rate of a large cluster, although they take more CPU time, and what limits it next? One machine cannot offer
 150,000 a second. The smallest cluster that can has about 22 servers.
+
+**Answer: not on these machines, whose limit was no longer the bytes.** Three log nodes, six page servers, twelve compute nodes and one machine for tiering ran a release build
+of 3caf2cde with a temporary switch, on 4 million orders. 5,760 connections in a closed loop, switched every 20 s:
+
+| | Rows | Columns |
+|---|---|---|
+| Thousands of commits a second | 99, 91, 85 | 103, 84, 78 |
+| Bytes per commit | 157 | 96 |
+| MB/s to each follower | 13 to 17 | 7 to 10 |
+
+The rate followed the leader's lost time, which rose from 8 to 35% during the run, and not the switch. The [bare chain](nine-servers.md) took a median of 34 ms and a p99 of 100, and
+transactions 58 and 155. With another leader and 9,984 connections the cluster reached 130,000 a second in rows, at 20 MB/s, until [a convoy](increment-convoy.md) halved that.
+So the gain at 200,000 a second is still only computed. Both runs ended with exactly the acknowledged rows.
+
+The followers first transposed the filtered feeds too. That doubled their filter threads' CPU time, from 22 to 44% each at 85,000 a second, and was removed.

@@ -73,7 +73,7 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
 fn encode_batch(records: &[Record]) -> Vec<u8> {
     let mut encoder = BatchEncoder::new(Lsn::ZERO, ClusterVersion::FIRST);
     (1..).zip(records).for_each(|(index, record)| _ = encoder.push_record(Lsn(index * index), record));
-    encoder.finish_batch(Lsn(1 << 20), 0).compress(Compression::Dense).to_vec()
+    encoder.finish_batch(Lsn(1 << 20), 0).compress(Compression::Transposed).to_vec()
 }
 
 fn decode_records(batch: &[u8]) -> Vec<Record> {

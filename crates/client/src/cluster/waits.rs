@@ -17,8 +17,26 @@ use crate::request::LockWaits;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a slow speculation looks for the holders that block it.
 const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The log leader keeps only a few seconds of changes, and rejects older cached reads.
-const MAX_SPECULATIVE_WAIT: Duration = Duration::from_secs(1);
+
+/// How long a speculation waits for a lock.
+///
+/// A queue that advances gets the longer limit. An expired waiter makes it advance more slowly, so the later waiters
+/// would reach a short limit too, and the row would never recover.
+#[derive(Clone, Copy)]
+pub(crate) struct WaitLimits {
+    /// Counts from the first poll that shows the holder.
+    per_holder: Duration,
+    total: Duration,
+}
+
+impl WaitLimits {
+    /// The log leader keeps only a few seconds of changes, and rejects older cached reads.
+    pub const EXCLUSIVE: Self = Self { per_holder: HOLDER_POLL_INTERVAL, total: Duration::from_secs(1) };
+
+    /// All increments behind a holder expire together, and each then holds the row exclusively. So a holder that is only
+    /// committing over a slow network must not expire them.
+    pub const INCREMENT: Self = Self { per_holder: Duration::from_secs(1), total: Duration::MAX };
+}
 
 /// The last listing of the client's waits, which its slow speculations share.
 pub(super) struct RecentWaits {
@@ -34,12 +52,14 @@ impl RecentWaits {
         Self { request_time, reply_time: Instant::now(), holders_by_waiter }
     }
 
+    /// Returns the holders of the row, or without any, the other blockers. Those include earlier waiters, which stay the
+    /// same while the queue advances.
     fn list_holders(&self, waiter: Participant) -> BTreeSet<Participant> {
-        let resolve_row = |&holder| match holder {
-            Participant::Row { .. } => self.list_holders(holder),
-            _ => [holder].into(),
-        };
-        self.holders_by_waiter.get(&waiter).into_iter().flatten().flat_map(resolve_row).collect()
+        let iter_blockers = |waiter| self.holders_by_waiter.get(&waiter).into_iter().flatten().copied();
+        let (rows, others): (BTreeSet<_>, _) =
+            iter_blockers(waiter).partition(|blocker| matches!(blocker, Participant::Row { .. }));
+        let row_holders: BTreeSet<_> = rows.into_iter().flat_map(iter_blockers).collect();
+        if row_holders.is_empty() { others } else { row_holders }
     }
 }
 
@@ -84,19 +104,19 @@ impl Client {
         Ok(LockWaits { edges, transactions: self.0.session.list_transactions() })
     }
 
-    /// Returns the elapsed time once one holder has blocked `id` in two polls, or any holder does after
-    /// `MAX_SPECULATIVE_WAIT`. It does not return for a request that is only slow, as in a cold read or an overload.
-    ///
-    /// A queue that advances gets the longer limit. Without hand-overs it advances more slowly, so its later waiters
-    /// would reach a short limit too, and the row would never recover.
-    pub(crate) async fn detect_long_wait(&self, id: TransactionId) -> Duration {
-        let (start_time, mut previous_holders) = (Instant::now(), BTreeSet::new());
+    /// Returns the elapsed time once the wait of `id` exceeds one of `limits`. It does not return for a request that is
+    /// only slow, as in a cold read or an overload.
+    pub(crate) async fn detect_long_wait(&self, id: TransactionId, limits: WaitLimits) -> Duration {
+        let (start_time, mut first_times) = (Instant::now(), BTreeMap::new());
         loop {
             let (holders, elapsed) = (self.poll_holders(id, start_time).await, start_time.elapsed());
-            if holders.iter().any(|holder| previous_holders.contains(holder) || elapsed >= MAX_SPECULATIVE_WAIT) {
-                return elapsed;
+            first_times.retain(|holder, _| holders.contains(holder));
+            for holder in holders {
+                let first_time = *first_times.entry(holder).or_insert(elapsed);
+                if elapsed - first_time >= limits.per_holder || elapsed >= limits.total {
+                    return elapsed;
+                }
             }
-            previous_holders = holders;
         }
     }
 

@@ -132,7 +132,7 @@ fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
         let (host, shared_process) = (process.host.clone(), shared_process.clone());
         process.host.spawn_task(async move {
             host.sleep_ms(host.world.draw_number(0..5)).await;
-            shared_process.borrow_mut().node.finish_compression(id, batch.compress(Compression::Dense));
+            shared_process.borrow_mut().node.finish_compression(id, batch.compress(Compression::Transposed));
             process_output(&shared_process, max_sync_ms);
         });
     }

@@ -21,8 +21,8 @@ use crate::transaction::{self, speculation};
 
 /// PostgreSQL's timeouts do not cover the wait of a commit, so it takes at most this share of them.
 const TIMEOUT_DIVISOR: u32 = 10;
-/// A waiting increment has no snapshot, so it must run again before its wait shows in `pg_stat_activity`.
-const MAX_LOCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// For a queue that advances. A waiting increment has no snapshot, so its wait shows only once it has run again.
+const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An UPDATE whose input is one index scan. It lives in the query's memory.
 pub struct KeyedUpdate {
