@@ -153,3 +153,81 @@ def test_claims_survive_a_failover_and_end_with_their_node(start_cluster):
         cluster.resume_node("compute-0")
         assert blocks[0].run("COMMIT") == "40001"
         assert remote.run(f"SELECT amount FROM orders WHERE id = {order_id}") == "2"
+
+
+def test_claim_uses_a_function_that_another_node_has_replaced(sessions: list[Session]):
+    block, _, remote = sessions
+    definition = "CREATE OR REPLACE FUNCTION get_amount() RETURNS int LANGUAGE sql RETURN {}"
+    begin_with_claims(block)
+    order_id = int(block.run(INSERT_ORDER))
+    for number in range(20):
+        remote.run_checked(definition.format(number))
+        assert block.run(f"INSERT INTO lines VALUES ({order_id}, get_amount()) RETURNING number") == str(number)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="other: A block with a reserved insert gets 40001 if it writes a table loaded during the reservation",
+)
+def test_claim_commits_after_files_are_attached_to_another_table(
+    shared_cluster: Cluster, sessions: list[Session], tmp_path: Path
+):
+    block, input_path = sessions[0], tmp_path / "products.csv"
+    block.run_checked("CREATE TABLE products (id int PRIMARY KEY)")
+    table = block.run("SELECT current_schema || '.products'")
+    input_path.write_text("-1\n")
+    begin_with_claims(block)
+    shared_cluster.run_command("load", table, input_path)
+    block.run_checked("INSERT INTO products VALUES (-2)")
+    assert block.run("COMMIT") == "COMMIT"
+
+
+def test_large_insert_waits_for_a_claim(sessions: list[Session]):
+    block, _, remote = sessions
+    order_id = begin_with_claims(block)
+    result = remote.start_blocked(f"INSERT INTO orders SELECT generate_series({order_id} - 100000, {order_id})")
+    assert block.run("COMMIT") == "COMMIT"
+    assert get_summary(result) == "23505"
+
+
+def test_claim_outlasts_a_rollback_to_a_later_savepoint(sessions: list[Session]):
+    block, _, remote = sessions
+    order_id = begin_with_claims(block)
+    for sql in ["SAVEPOINT a", f"DELETE FROM orders WHERE id = {order_id}", f"INSERT INTO orders VALUES ({order_id})"]:
+        block.run_checked(sql)
+    block.run_checked("ROLLBACK TO a")
+    result = remote.start_blocked(f"INSERT INTO orders VALUES ({order_id}, 2)")
+    assert block.run("COMMIT") == "COMMIT"
+    assert get_summary(result) == "23505"
+
+
+def test_recalled_claims_survive_a_failover(start_cluster):
+    cluster: Cluster = start_cluster(page_servers=2)
+    with open_sessions(cluster, *[0] * 4, *[1] * 4) as opened:
+        blocks, remotes = opened[:4], opened[4:]
+        blocks[0].run_checked(SCHEMA)
+        order_ids = [begin_with_claims(block) for block in blocks]
+        statements = [f"INSERT INTO orders VALUES ({order_id}, 2)" for order_id in order_ids]
+        results = list(map(Session.start_blocked, remotes, statements))
+        cluster.kill_node("pageserver-0")
+        for block, order_id, result in zip(blocks, order_ids, results, strict=True):
+            assert block.run(f"UPDATE orders SET amount = 3 WHERE id = {order_id}") == "UPDATE 1"
+            assert block.run("COMMIT") == "COMMIT"
+            assert get_summary(result) == "23505"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="other: A lock on an absent key in a silent node's reserved range waits until that node is fenced",
+)
+def test_absent_key_lock_ignores_a_silent_node(shared_cluster: Cluster, sessions: list[Session]):
+    block, _, remote = sessions
+    order_id = begin_with_claims(block)
+    shared_cluster.pause_node("compute-0")
+    try:
+        result = remote.run(f"SELECT * FROM orders WHERE id = {order_id + 1}::bigint FOR UPDATE")
+    finally:
+        shared_cluster.resume_node("compute-0")
+    assert (result, block.run("COMMIT")) == ("SELECT 0", "COMMIT")
