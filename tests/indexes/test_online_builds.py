@@ -147,6 +147,42 @@ def test_build_resumes_after_its_compute_node_is_killed(cluster: Cluster) -> Non
     check_indexes(cluster)
 
 
+def test_superseded_build_does_not_invalidate_the_index(cluster: Cluster) -> None:
+    with pause_build(cluster, f"CREATE INDEX CONCURRENTLY by_customer ON orders (customer_id) {PAUSE}") as build:
+        cluster.pause_node("compute-0")
+        try:
+            # The function must not wait on the node that resumes the job.
+            function = PAUSE_FUNCTION.replace("CREATE", "CREATE OR REPLACE")
+            cluster.query(function.replace("shared(1)", "shared(2)"), compute_index=1)
+            cluster.query("REINDEX INDEX CONCURRENTLY by_customer", compute_index=1)
+            cluster.query(function, compute_index=1)
+        finally:
+            cluster.resume_node("compute-0")
+    assert isinstance(build.exception(), psycopg.Error)
+    # After DDL, a serializable commit fails if it has read an unmaintained index. `purge` drops such an index.
+    with cluster.connect_postgres(1) as connection:
+        connection.execute("SET enable_seqscan = off")
+        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        rows = connection.execute(f"SELECT id FROM orders {PAUSE} AND customer_id = 77").fetchall()
+        assert len(rows) == ROW_COUNT // 100
+        cluster.query("CREATE TABLE unrelated (id int)", compute_index=1)
+        connection.execute("INSERT INTO orders (id) VALUES (0)")
+        connection.execute("COMMIT")
+    check_indexes(cluster)
+
+
+def test_reindex_of_deferrable_constraint_is_exact(shared_cluster: Cluster) -> None:
+    shared_cluster.query("""CREATE TABLE seats (id int PRIMARY KEY, number int CONSTRAINT by_number UNIQUE DEFERRABLE);
+        INSERT INTO seats SELECT id, id FROM generate_series(1, 100) AS id""")
+    with shared_cluster.connect_postgres() as connection:
+        connection.execute("REINDEX INDEX CONCURRENTLY by_number")
+        connection.execute("SET enable_seqscan = off; SET statement_timeout = '10s'")
+        assert connection.execute("SELECT id FROM seats WHERE number = 7").fetchall() == [(7,)]
+        connection.execute("UPDATE seats SET number = number + 1")
+        assert connection.execute("SELECT id FROM seats WHERE number <= 2").fetchall() == [(1,)]
+        connection.execute("DROP TABLE seats")
+
+
 def test_build_survives_a_kill_of_each_storage_role(cluster: Cluster) -> None:
     with pause_build(cluster, f"CREATE UNIQUE INDEX CONCURRENTLY ON orders (reference) {PAUSE}") as build:
         transfer_count = count_file_transfers(cluster)

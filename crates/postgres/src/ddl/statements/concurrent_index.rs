@@ -229,7 +229,7 @@ unsafe fn resume_build(index: Oid) {
     }
     start_next_transaction();
     pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
-    pg_sys::index_concurrently_build(table, index);
+    crate::access::index::resume_job(table, index);
     start_next_transaction();
     let min_running_xid = (*pg_sys::GetTransactionSnapshot()).xmin;
     start_next_transaction();

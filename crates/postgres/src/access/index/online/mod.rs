@@ -9,10 +9,11 @@ mod catch_up;
 mod tasks;
 mod workers;
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pgrx::pg_sys::{self, Relation};
+use pgrx::pg_sys::{self, Oid, Relation};
 use waterline_ipc::block_on;
 use waterline_types::job::{FileSource, IndexSource, JobChange, JobDefinition};
 use waterline_types::record::CatalogChange;
@@ -22,6 +23,7 @@ use super::layout::{IndexKind, IndexLayout};
 use crate::access::relation;
 use crate::ddl;
 use crate::pg::error::OrRaise;
+use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::store::{self, Storage};
 use crate::transaction::{self, bulk, snapshot, spill};
 
@@ -40,6 +42,9 @@ const TUPLES_TOTAL: i32 = 11;
 const TUPLES_DONE: i32 = 12;
 const BLOCKS_TOTAL: i32 = 15;
 const BLOCKS_DONE: i32 = 16;
+
+/// The last index whose build this backend has resumed. It may have entries, so no new job may fill it.
+static RESUMED_INDEX: BackendLocal<Cell<Oid>> = BackendLocal::new(Cell::new(Oid::INVALID));
 
 struct Build {
     table: Relation,
@@ -78,6 +83,12 @@ pub unsafe fn build_concurrently(table: Relation, index: Relation) {
         Ok(())
     });
     build.aborts_on_drop = false;
+}
+
+/// Continues the job of `index`, and marks the index ready. Raises an error if the job has ended.
+pub unsafe fn resume_job(table: Oid, index: Oid) {
+    RESUMED_INDEX.set(index);
+    pg_sys::index_concurrently_build(table, index);
 }
 
 unsafe fn wait_for_local_writers(table: Relation) {
@@ -134,6 +145,9 @@ impl Build {
         let (layout, table_id) = (IndexLayout::new(index), relation::get_storage_id(table));
         let min_row_count = Self::get_file_threshold().map_or(u64::MAX, |bytes| (bytes / ESTIMATED_ENTRY_BYTES) as u64);
         let (job, source) = store::run_separately(|storage| {
+            if RESUMED_INDEX.get() == (*index).rd_id {
+                return Err(error!(Canceled, "the build of index {} has ended", layout.id));
+            }
             let lsn = block_on(storage.fetch_read_position())?.lsn;
             let mut source =
                 IndexSource { table: table_id, lsn, task_start_keys: vec![Bytes::new()], is_indexed: false };
@@ -221,6 +235,10 @@ impl Build {
 impl Drop for Build {
     fn drop(&mut self) {
         let end_job = |storage: &mut Storage| {
+            // Another node may have completed the job while this one was paused. The index is then valid.
+            if let Some(job) = self.job {
+                store::fetch_current_control_state(storage)?.bulk.require_job(job)?;
+            }
             // Its entries would keep the values of deleted rows.
             storage.add_catalog_change(CatalogChange::EndIndexMaintenance(self.layout.id));
             self.job.inspect(|&job| storage.add_catalog_change(CatalogChange::Job(JobChange::Abort(job))));
