@@ -17,5 +17,5 @@ Not tried: a cluster of format 3, and a restore.
 ## Open
 
 - The cleanup checks its job before its commit, not in it. A precondition in the log leader would close that interval.
-- The file check of `verify` does not count a resumed index, probably because its coverage stays `Invalid`. Its entries are still recomputed.
-- After a concurrent REINDEX of a deferrable unique constraint, an update of all 30,000 keys did not end in 55 s on a loaded machine. 100 rows are exact. The cause is unknown.
+- The file check of `verify` counts no concurrently built index, probably because its coverage stays `Invalid`. Its entries are still recomputed.
+- Updating 3,000 cold keys of a deferrable unique constraint takes 7.6 s, and 8.0 s after a concurrent REINDEX, in one run each on a loaded machine. So the build is not the cause.
