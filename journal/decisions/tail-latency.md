@@ -24,7 +24,7 @@ The changes were timed only together, in three alternating runs with at most 0.3
 | 512 clients | 63.0, 54.9, 64.5 | 61.7, 60.9, 62.2 |
 | Open loop: rate (p99 ms) | 53.5 (22.7), 46.8 (21.5), 54.2 (60.6) | 51.8 (16.5), 51.8 (17.3), 52.9 (21.2) |
 
-A limited fold takes about 0.5 s instead of 0.4. If another node has taken a range in between, an early refill skips the last sixteenth of the old one.
+A limited fold takes about 0.5 s instead of 0.4. The early refill was corrected in [its review](review-of-tail-latency.md).
 The page servers still flush at the same moment. On 12 cores that coincided with the worst intervals, and on 32 it did not.
 
 ## What limits the closed loop

@@ -74,7 +74,8 @@ def test_early_refill_respects_other_nodes_resets_and_bounds(shared_cluster: Clu
         first.execute("CREATE SEQUENCE early CACHE 1024; CREATE SEQUENCE scarce CACHE 1024 MAXVALUE 5000")
         first.execute("SELECT nextval('early'), nextval('scarce') FROM generate_series(1, 960)")
         assert fetch_value(second, "SELECT nextval('early')") == 1025
-        assert fetch_value(first, "SELECT nextval('early')") == 2049
+        values = fetch_value(first, "SELECT array_agg(nextval('early')) FROM generate_series(1, 65)")
+        assert values == [*range(961, 1025), 2049]
         first.execute("SELECT nextval('early') FROM generate_series(1, 10000)")
         second.execute("SELECT setval('early', 7)")
         assert fetch_value(first, "SELECT nextval('early')") == 8

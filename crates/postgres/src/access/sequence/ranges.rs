@@ -35,6 +35,25 @@ struct Entry {
     grant_lsn: Lsn,
     /// The last reset of any sequence of the slot.
     reset_lsn: Lsn,
+    successor: Successor,
+}
+
+/// A later range that does not continue the current one. `count` is 0 if there is none.
+#[derive(Clone, Copy, Default)]
+struct Successor {
+    first: i64,
+    count: u32,
+    prefetch_count: u32,
+    grant_lsn: Lsn,
+}
+
+impl Entry {
+    fn promote_successor(&mut self) {
+        let Successor { first, count, prefetch_count, grant_lsn } = std::mem::take(&mut self.successor);
+        (self.next_value, self.has_returned_value) = (first, false);
+        (self.remaining_count, self.granted_count) = (count, count);
+        (self.prefetch_count, self.grant_lsn) = (prefetch_count, grant_lsn);
+    }
 }
 
 /// Why a call must fetch a range before it takes a value.
@@ -76,6 +95,9 @@ impl RangeCache {
     #[inline]
     pub fn take_value(&self, sequence: SequenceId) -> Result<i64, Refill> {
         self.with_slot(sequence, |entry| {
+            if entry.remaining_count == 0 && entry.successor.count > 0 {
+                entry.promote_successor();
+            }
             if entry.sequence != sequence || entry.remaining_count == 0 {
                 return Err(Refill::Required);
             }
@@ -126,7 +148,7 @@ impl RangeCache {
     }
 
     /// Stores the range that the record at `lsn` granted, unless the sequence may have been reset since. The remaining
-    /// values of the previous range are kept if `range` continues them, and are otherwise skipped.
+    /// values of the previous range are used first.
     pub fn store_range(
         &self,
         sequence: SequenceId,
@@ -136,34 +158,34 @@ impl RangeCache {
         now_microseconds: i64,
     ) {
         let increment = definition.increment;
-        // An early refill must not be the one that exhausts the sequence or restarts its cycle.
+        // An early refill must not be the one that exhausts the sequence or restarts its cycle. Other nodes may
+        // have advanced the sequence by any amount, so a cyclic one gets none.
         let next_range_end = i128::from(range.first) + 4 * i128::from(range.count) * i128::from(increment);
         let can_prefetch = range.count >= MIN_PREFETCHED_COUNT
+            && !definition.is_cyclic
             && (definition.min_value.into()..=definition.max_value.into()).contains(&next_range_end);
         self.with_slot(sequence, |entry| {
             if entry.reset_lsn >= lsn {
                 return;
             }
             let previous_end = i128::from(entry.next_value) + i128::from(entry.remaining_count) * i128::from(increment);
-            let is_continued = entry.sequence == sequence
-                && (1..u32::MAX - range.count).contains(&entry.remaining_count)
-                && previous_end == range.first.into();
-            // The older values keep their `grant_lsn`, so that a reset between the two grants still discards them.
-            if !is_continued {
-                let reset_lsn = entry.reset_lsn;
-                *entry = Entry {
-                    sequence,
-                    next_value: range.first,
-                    increment,
-                    grant_lsn: lsn,
-                    reset_lsn,
-                    ..Entry::default()
-                };
+            let prefetch_count = if can_prefetch { range.count / PREFETCH_DIVISOR } else { 0 };
+            if entry.sequence != sequence {
+                *entry = Entry { sequence, reset_lsn: entry.reset_lsn, ..Entry::default() };
             }
-            entry.remaining_count += range.count;
-            // `granted_count` exceeds `remaining_count` once a value has been used.
-            entry.granted_count = entry.remaining_count + u32::from(is_continued);
-            entry.prefetch_count = if can_prefetch { range.count / PREFETCH_DIVISOR } else { 0 };
+            if (1..u32::MAX - range.count).contains(&entry.remaining_count) && previous_end == range.first.into() {
+                // The older values keep their `grant_lsn`, so that a reset between the two grants still discards them.
+                entry.remaining_count += range.count;
+                // `granted_count` exceeds `remaining_count` once a value has been used.
+                entry.granted_count = entry.remaining_count + 1;
+                entry.prefetch_count = prefetch_count;
+            } else {
+                entry.successor = Successor { first: range.first, count: range.count, prefetch_count, grant_lsn: lsn };
+                if entry.remaining_count == 0 {
+                    entry.promote_successor();
+                }
+            }
+            entry.increment = increment;
             entry.granted_at_microseconds = now_microseconds;
         });
     }
@@ -173,7 +195,11 @@ impl RangeCache {
         self.with_slot(sequence, |entry| {
             entry.reset_lsn = entry.reset_lsn.max(lsn);
             if entry.sequence == sequence && entry.grant_lsn < lsn {
-                *entry = Entry { reset_lsn: entry.reset_lsn, ..Entry::default() };
+                if entry.successor.grant_lsn > lsn {
+                    entry.promote_successor();
+                } else {
+                    *entry = Entry { reset_lsn: entry.reset_lsn, ..Entry::default() };
+                }
             }
         });
     }
