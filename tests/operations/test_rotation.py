@@ -92,15 +92,25 @@ def test_analytics_user_is_added_and_removed(cluster: Cluster) -> None:
     rotation.wait_for_acceptance(cluster, "analytics_token", token, expected=False)
 
 
-@pytest.mark.parametrize("file_name", ["cluster.toml", "tls/node.key"])
-def test_invalid_file_keeps_previous_values(cluster: Cluster, file_name: str) -> None:
+@pytest.mark.parametrize(
+    ("file_name", "report_path", "report_text"),
+    [("cluster.toml", "/cluster", "cannot reload"), ("tls/node.key", "/metrics", "waterline_config_invalid 1")],
+)
+def test_invalid_file_keeps_previous_values(
+    cluster: Cluster, file_name: str, report_path: str, report_text: str
+) -> None:
     address = cluster.get_node_config("metadata-0")["catalog_address"]
     token = cluster.get_config()["credentials"]["analytics_token"]
+    admin_address = cluster.get_node_config("metadata-0")["admin_address"]
+    secret = cluster.get_config()["credentials"]["cluster_secret"]
     failure_count = cluster.read_log("metadata-0").count(RELOAD_FAILURE_MESSAGE)
 
     def has_logged_failure() -> bool:
         assert rotation.accepts_token(cluster, address, rotation.CATALOG_PATH, token)
         return cluster.read_log("metadata-0").count(RELOAD_FAILURE_MESSAGE) > failure_count
+
+    def has_status_problem() -> bool:
+        return report_text in cluster.send_request(admin_address, report_path, secret)
 
     path = cluster.directory / file_name
     content = path.read_bytes()
@@ -108,5 +118,7 @@ def test_invalid_file_keeps_previous_values(cluster: Cluster, file_name: str) ->
     path.write_bytes(other_key if path.suffix == ".key" else content + b"\n[unknown_section]\n")
     try:
         wait_until(has_logged_failure, f"the warning about {file_name}")
+        wait_until(has_status_problem, f"the status to report {file_name}")
     finally:
         path.write_bytes(content)
+    wait_until(lambda: not has_status_problem(), f"the status to accept {file_name}")

@@ -71,6 +71,6 @@ impl NodeContext {
     /// Returns the file's current content, which lists the current nodes, or `config` while the file is invalid.
     pub fn reload_config(&self) -> Arc<ClusterConfig> {
         let config = self.config_path.as_deref().and_then(|path| ClusterConfig::load(path).ok());
-        config.map_or_else(|| self.config.clone(), Arc::new)
+        Arc::new(config.unwrap_or_else(|| self.config.with_current(ClusterConfig::clone)))
     }
 }

@@ -15,11 +15,13 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::NodeContext;
 use waterline_protocol::authorization::parse_authorization;
-use waterline_protocol::transport::{AcceptedStream, StreamListener};
+use waterline_protocol::transport::{AcceptedStream, StreamListener, Transport};
 
 use crate::deploy::certificates::get_expiry_time;
 use crate::process::Process;
-use crate::status::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, DISK_BUDGET_METRIC, NodeReport, collect_status};
+use crate::status::{
+    CERTIFICATE_EXPIRY_METRIC, CONFIG_INVALID_METRIC, ClusterStatus, DISK_BUDGET_METRIC, NodeReport, collect_status,
+};
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; style-src 'unsafe-inline'; img-src data:";
 /// Histograms buffer their samples until the recorder's upkeep.
@@ -61,10 +63,17 @@ async fn run_upkeep(AdminState { context, metrics }: AdminState) {
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
         metrics.run_upkeep();
+        gauge!(CONFIG_INVALID_METRIC).set(f64::from(has_invalid_files(&context)));
         if let Some(Ok(expiry_time)) = context.config.tls.as_ref().map(get_expiry_time) {
             gauge!(CERTIFICATE_EXPIRY_METRIC).set(expiry_time as f64);
         }
     }
+}
+
+/// Returns whether the configuration file or a TLS file cannot be loaded, so that its previous values are in effect.
+fn has_invalid_files(context: &NodeContext) -> bool {
+    context.config_path.as_ref().is_some_and(|path| ClusterConfig::load(path).is_err())
+        || Transport::new(&context.config).is_err()
 }
 
 fn create_router(state: AdminState) -> Router {

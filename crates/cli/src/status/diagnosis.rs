@@ -5,7 +5,10 @@ use time::OffsetDateTime;
 use waterline_protocol::config::Settings;
 use waterline_protocol::{ClusterConfig, Role};
 
-use super::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, NodeState, NodeSummary, OBJECT_STORE_REACHABLE_METRIC};
+use super::{
+    CERTIFICATE_EXPIRY_METRIC, CONFIG_INVALID_METRIC, ClusterStatus, NodeState, NodeSummary,
+    OBJECT_STORE_REACHABLE_METRIC,
+};
 
 /// For log nodes only, since page servers fill their budgets with cached rows.
 const DISK_WARNING_PERCENT: u64 = 50;
@@ -38,6 +41,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems.extend(status.nodes.iter().filter_map(describe_node_problem));
     problems.extend(describe_invalidated_slots(status));
     problems.extend(describe_certificate_expiry(status));
+    problems.extend(describe_invalid_config(status));
     problems
 }
 
@@ -64,6 +68,15 @@ fn describe_invalidated_slots(status: &ClusterStatus) -> Option<String> {
     ))
 }
 
+fn describe_invalid_config(status: &ClusterStatus) -> Option<String> {
+    let node = status.nodes.iter().find(|node| node.metrics.get(CONFIG_INVALID_METRIC) == Some(&1.0))?;
+    Some(format!(
+        "{} cannot reload its configuration file or certificate, so its previous secrets, tokens and certificate stay in \
+         effect. Its log names the cause.",
+        node.name
+    ))
+}
+
 fn describe_certificate_expiry(status: &ClusterStatus) -> Option<String> {
     let expiry_times =
         status.nodes.iter().filter_map(|node| Some((*node.metrics.get(CERTIFICATE_EXPIRY_METRIC)? as i64, &node.name)));
@@ -72,7 +85,7 @@ fn describe_certificate_expiry(status: &ClusterStatus) -> Option<String> {
     (day_count < CERTIFICATE_WARNING_DAYS).then(|| {
         format!(
             "The certificate of {name}, or its authority, expires in {day_count} days. Run `waterline config \
-             certificates`, copy the new files, and restart the machines one at a time."
+             certificates` and copy the new files. After a change of the authority, restart the machines one at a time."
         )
     })
 }

@@ -26,6 +26,7 @@ use crate::local::LocalCluster;
 use crate::target::Target;
 
 pub const CERTIFICATE_EXPIRY_METRIC: &str = "waterline_certificate_expiry_timestamp_seconds";
+pub const CONFIG_INVALID_METRIC: &str = "waterline_config_invalid";
 pub const DISK_BUDGET_METRIC: &str = "waterline_node_disk_budget_bytes";
 pub const OBJECT_STORE_REACHABLE_METRIC: &str = "waterline_object_store_reachable";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
