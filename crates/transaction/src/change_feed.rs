@@ -17,6 +17,8 @@ use waterline_types::{
 use crate::CommandId;
 use crate::write_set::WriteSet;
 
+/// How many changes get their positions from one record. A transaction uses its intents in order, and then its commit.
+pub const CHANGES_PER_RECORD: u64 = (1 << 16) - 2;
 /// Holds the blocks of a change list by their index. No table has this id.
 const BLOCKS: TableId = TableId(0);
 /// For each undecided transaction. The rest is in a temporary file.
@@ -64,8 +66,7 @@ impl FeedRecord {
 }
 
 struct StoredIntents {
-    first_lsn: Lsn,
-    intent_count: u32,
+    lsns: Vec<Lsn>,
     block_count: u32,
     writes: WriteSet,
 }
@@ -79,6 +80,7 @@ enum Content<'a> {
 pub struct FeedTransaction<'a> {
     pub lsn: Lsn,
     pub unix_us: u64,
+    pub intent_lsns: Vec<Lsn>,
     content: Content<'a>,
 }
 
@@ -133,8 +135,9 @@ impl FeedAssembler {
             FeedRecord::FenceSession(session) => self.undecided.retain(|id, _| id.session != *session),
             FeedRecord::Commit { transaction, unix_us, intent_count, changes, writes } => {
                 let intents = self.undecided.remove(transaction);
-                self.unconfirmed.extend(intents.as_ref().map(|intents| (lsn, intents.first_lsn)));
-                let stored_count = intents.as_ref().map_or(0, |intents| intents.intent_count);
+                let intent_lsns = intents.as_ref().map(|intents| intents.lsns.clone()).unwrap_or_default();
+                self.unconfirmed.extend(intent_lsns.first().map(|&first_lsn| (lsn, first_lsn)));
+                let stored_count = intent_lsns.len() as u32;
                 if lsn <= self.start_lsn {
                     return Ok(None);
                 }
@@ -145,11 +148,11 @@ impl FeedAssembler {
                     ));
                 }
                 let content = match intents {
-                    Some(intents) if intents.block_count == 0 => return Ok(None),
-                    Some(intents) => Content::Intents(intents),
-                    None => Content::Commit { block: changes, batch: writes, writes: writes.iter().collect() },
+                    Some(intents) if intents.block_count > 0 => Content::Intents(intents),
+                    _ if changes.is_empty() => return Ok(None),
+                    _ => Content::Commit { block: changes, batch: writes, writes: writes.iter().collect() },
                 };
-                return Ok(Some(FeedTransaction { lsn, unix_us: *unix_us, content }));
+                return Ok(Some(FeedTransaction { lsn, unix_us: *unix_us, intent_lsns, content }));
             }
         }
         Ok(None)
@@ -160,12 +163,12 @@ impl FeedAssembler {
             let mut writes = WriteSet::new();
             writes.memory_limit_bytes = MAX_INTENT_MEMORY_BYTES;
             writes.spill_directory.clone_from(&self.spill_directory);
-            let intents = StoredIntents { first_lsn: lsn, intent_count: 0, block_count: 0, writes };
+            let intents = StoredIntents { lsns: Vec::new(), block_count: 0, writes };
             self.undecided.insert(intent.transaction, Box::new(intents));
         }
         // A transaction whose first intent is below the restart position was decided at or below the confirmed one.
         let Some(intents) = self.undecided.get_mut(&intent.transaction) else { return Ok(()) };
-        intents.intent_count += 1;
+        intents.lsns.push(lsn);
         if !intent.changes.is_empty() {
             let key = intents.block_count.to_be_bytes();
             intents.writes.push(BLOCKS, &key, Replaced::Nothing, Some(&intent.changes), 0)?;
@@ -180,7 +183,7 @@ impl FeedAssembler {
     /// `confirmed_lsn` must not decrease between calls, and every record through it must have been pushed.
     pub fn confirm_position(&mut self, confirmed_lsn: Lsn) -> SlotPosition {
         while self.unconfirmed.pop_front_if(|(commit_lsn, _)| *commit_lsn <= confirmed_lsn).is_some() {}
-        let undecided_lsns = self.undecided.values().map(|intents| intents.first_lsn);
+        let undecided_lsns = self.undecided.values().map(|intents| intents.lsns[0]);
         let first_lsns = self.unconfirmed.iter().map(|&(_, first_lsn)| first_lsn).chain(undecided_lsns);
         SlotPosition { confirmed_lsn, restart_lsn: first_lsns.map(|lsn| Lsn(lsn.0 - 1)).fold(confirmed_lsn, Lsn::min) }
     }

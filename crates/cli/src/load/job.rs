@@ -116,7 +116,9 @@ impl<'a> LoadJob<'a> {
             transaction.set_catalog_lsn(catalog_lsn);
             let changes = list_changes(self.config, &self.database, &self.row_tables).await?;
             changes.iter().try_for_each(|change| transaction.record_change(change))?;
-            let result = self.commit_attachment(transaction, task_count).await;
+            let change_count =
+                if changes.is_empty() { 0 } else { self.count_rows(&self.wait_for_staged_files().await?) };
+            let result = self.commit_attachment(transaction, task_count, change_count).await;
             let error = result.as_ref().err().and_then(|error| error.downcast_ref::<waterline_types::Error>());
             if error.is_none_or(|error| error.kind != ErrorKind::SerializationFailure)
                 || self.client.fetch_read_position().await?.schema_lsn <= catalog_lsn
@@ -127,7 +129,12 @@ impl<'a> LoadJob<'a> {
     }
 
     /// The table locks stand in for the row locks that the tasks did not take.
-    async fn commit_attachment(&self, mut transaction: Transaction<Channel>, task_count: u32) -> Result<Lsn> {
+    async fn commit_attachment(
+        &self,
+        mut transaction: Transaction<Channel>,
+        task_count: u32,
+        change_count: u64,
+    ) -> Result<Lsn> {
         let tables = Vec::from_iter(self.definition.tables.iter().copied());
         // Table locks are shared, so only a writer's lock, on any key, waits for DDL and LOCK TABLE.
         let key = KeyBuilder::new().push_int(0, SortOrder::ASCENDING).to_bytes();
@@ -139,6 +146,7 @@ impl<'a> LoadJob<'a> {
             transaction.rollback().await?;
             return Err(error);
         }
+        transaction.reserve_change_positions(change_count).await?;
         commit_change(transaction, JobChange::Attach { source: FileSource::Job { job: self.id, task_count }, tables })
             .await
     }

@@ -1,6 +1,6 @@
 //! The change list of a transaction: see [`waterline_types::change`]. Its entries spill and roll back as writes do.
 //!
-//! Invariant: the list is either one attachment of a commit without intents, or the first intents of its transaction. So a
+//! Invariant: the list is either one attachment of a commit with no writes in intents, or its transaction's first intents. So a
 //! reader stores the intents only of the transactions that have a list. [`Transaction::send_changes`] enforces it.
 
 use waterline_types::change::{Change, RowOperation, RowSource};
@@ -10,6 +10,7 @@ use waterline_types::{Direction, KeyRange, Replaced, Result, TableId, error};
 
 use super::Transaction;
 use super::commit::INTENT_BYTES;
+use crate::change_feed::CHANGES_PER_RECORD;
 use crate::request::Request;
 use crate::write_set::WrittenKey;
 use crate::{CommandId, Origin, Storage};
@@ -38,8 +39,9 @@ impl<S: Storage> Transaction<S> {
     /// the commit keeps, ascending.
     pub(super) async fn send_changes(&mut self, tables: &[TableId]) -> Result<Option<Attachment>> {
         let uses_intents = self.writes.exceeds_byte_count(MAX_ATTACHING_WRITE_SET_BYTES);
-        let (mut block, mut unread_keys) = (Vec::new(), KeyRange::ALL);
+        let (mut block, mut unread_keys, mut change_count) = (Vec::new(), KeyRange::ALL, 0);
         while let entries @ [_, ..] = &self.read_entries(&mut unread_keys)?[..] {
+            change_count += entries.len() as u64;
             for (number, entry) in entries {
                 if uses_intents && block.len() >= INTENT_BYTES {
                     self.storage.execute(Request::WriteChanges(std::mem::take(&mut block).into())).await?;
@@ -48,9 +50,18 @@ impl<S: Storage> Transaction<S> {
             }
         }
         if uses_intents {
-            return self.storage.execute(Request::WriteChanges(block.into())).await.map(|_| None);
+            self.storage.execute(Request::WriteChanges(block.into())).await?;
+            return self.reserve_change_positions(change_count).await.map(|()| None);
         }
         Ok(Some(Attachment::Changes(block.into())))
+    }
+
+    /// Logs empty intents, so that each of `change_count` changes has its own position in the feed. The commit must follow.
+    pub async fn reserve_change_positions(&mut self, change_count: u64) -> Result<()> {
+        for _ in 1..change_count.div_ceil(CHANGES_PER_RECORD) {
+            self.storage.execute(Request::WriteChanges(Default::default())).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether the list has an entry that was not rolled back.

@@ -40,6 +40,7 @@ pub struct Encoder {
 struct TransactionOutput<'a, 'b> {
     sink: &'a mut MessageSink<'b>,
     lsn: Lsn,
+    intent_lsns: Vec<Lsn>,
     commit_time: i64,
     change_count: u64,
     buffer: Vec<u8>,
@@ -52,7 +53,7 @@ impl TransactionOutput<'_, '_> {
     }
 
     fn get_position(&self) -> WalPosition {
-        WalPosition::for_change(self.lsn, self.change_count)
+        WalPosition::for_change(&self.intent_lsns, self.lsn, self.change_count)
     }
 
     fn send_message(&mut self, position: WalPosition, put_message: impl FnOnce(&mut Vec<u8>)) {
@@ -118,6 +119,7 @@ impl Encoder {
         let mut output = TransactionOutput {
             sink,
             lsn: transaction.lsn,
+            intent_lsns: transaction.intent_lsns.clone(),
             commit_time: transaction.unix_us as i64 - POSTGRES_EPOCH_MICROSECONDS,
             change_count: 0,
             buffer: std::mem::take(&mut self.buffer),

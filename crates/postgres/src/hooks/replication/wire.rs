@@ -4,6 +4,7 @@ use std::ffi::{CStr, c_int};
 
 use bytes::BufMut;
 use pgrx::pg_sys::{self, Oid};
+use waterline_transaction::change_feed::CHANGES_PER_RECORD;
 use waterline_types::Lsn;
 
 use crate::pg::ffi::call_guarded;
@@ -30,9 +31,10 @@ impl WalPosition {
         Self(Self::for_record_end(lsn).0 - 1)
     }
 
-    /// The last changes of a very large transaction share a position, as the rows of one COPY record do in PostgreSQL.
-    pub fn for_change(lsn: Lsn, change_index: u64) -> Self {
-        Self((Self::for_record_end(Lsn(lsn.0 - 1)).0 + 1 + change_index).min(Self::for_commit(lsn).0 - 1))
+    /// Unique among all transactions. As in PostgreSQL, it can be below the commit of an earlier one.
+    pub fn for_change(intent_lsns: &[Lsn], commit_lsn: Lsn, change_index: u64) -> Self {
+        let lsn = intent_lsns.get((change_index / CHANGES_PER_RECORD) as usize).unwrap_or(&commit_lsn);
+        Self(Self::for_record_end(Lsn(lsn.0 - 1)).0 + 1 + change_index % CHANGES_PER_RECORD)
     }
 
     /// Returns the last record that ends at or below this position.
