@@ -10,8 +10,9 @@ import psutil
 import psycopg
 import pytest
 
-from harness.cluster import CommandError
-from harness.migration import Migration, create_migration
+from harness.cluster import CommandError, run_process
+from harness.migration import Migration, create_migration, fetch_rows
+from harness.paths import POSTGRES_BIN_DIRECTORY
 from harness.polling import wait_until
 from harness.stock_postgres import run_stock_postgres
 from harness.workload import INVARIANTS, LoadOptions
@@ -271,3 +272,102 @@ def test_workload_moves_across_kills_of_the_tool_and_of_nodes(migration: Migrati
     migration.query_target("SELECT place_order(1, 1, 1, 1, false)")
     for statement in INVARIANTS:
         assert migration.query_target(statement) == [(0,)]
+
+
+def start_items_migration(migration: Migration) -> str:
+    """Returns the name of the slot and of the publication."""
+    migration.query_source("CREATE TABLE items (id serial PRIMARY KEY); INSERT INTO items VALUES (1)")
+    migration.start_migration("--jobs=2")
+    return str(migration.query_source("SELECT pubname FROM pg_publication")[0][0])
+
+
+@pytest.mark.parametrize(
+    ("alteration", "reversal"),
+    [
+        ("DROP TABLE items", "ADD TABLE items"),
+        ("SET (publish = 'update')", "SET (publish = 'insert, update, delete, truncate')"),
+    ],
+)
+def test_altered_publication_stops_the_migration(migration: Migration, alteration: str, reversal: str):
+    name = start_items_migration(migration)
+    migration.query_source(f"ALTER PUBLICATION {name} {alteration}")
+    migration.query_source("INSERT INTO items VALUES (2)")
+    migration.query_source(f"ALTER PUBLICATION {name} {reversal}")
+    with pytest.raises(CommandError, match=f"publication {name} was altered"):
+        migration.run_command("cutover")
+
+
+def test_advanced_slot_stops_the_migration(migration: Migration):
+    name = start_items_migration(migration)
+    migration.kill_worker()
+    wait_until(lambda: not migration.query_source("SELECT 1 FROM pg_replication_slots WHERE active"), "an idle slot")
+    migration.query_source("INSERT INTO items VALUES (2)")
+    migration.query_source(f"SELECT pg_replication_slot_advance('{name}', pg_current_wal_lsn())")
+    for action in ("cutover", "start", "cutover"):
+        with pytest.raises(CommandError, match="another client has advanced"):
+            migration.run_command(action)
+    wait_until(lambda: migration.get_status()["phase"] == "failed", "the failure")
+
+
+@pytest.mark.parametrize(
+    ("statement", "cause"),
+    [
+        ("INSERT INTO items VALUES (2)", "changes during the cutover: 1"),
+        ("CREATE TABLE late AS SELECT 1 AS id", "TABLE public.late"),
+    ],
+)
+def test_write_during_the_cutover_fails_it(migration: Migration, statement: str, cause: str):
+    migration.query_source("CREATE MATERIALIZED VIEW blocked AS SELECT pg_advisory_xact_lock(1)::text")
+    start_items_migration(migration)
+    with migration.cluster.connect_postgres(database=migration.database, autocommit=False) as blocker:
+        blocker.execute("SELECT pg_advisory_xact_lock(1)")
+        command = migration.spawn_command("cutover")
+        urls = [migration.cluster.get_postgres_url(compute_index=index) for index in range(2)]
+        query = "SELECT 1 FROM pg_stat_activity WHERE query = 'REFRESH MATERIALIZED VIEW public.blocked'"
+        wait_until(lambda: any(fetch_rows(url, query) for url in urls), "the cutover's refresh")
+        migration.query_source(statement)
+    assert cause in command.communicate()[0]
+
+
+@pytest.mark.parametrize("is_target_complete", [False, True])
+def test_write_after_a_killed_cutover_is_applied_or_reported(migration: Migration, is_target_complete: bool):
+    start_items_migration(migration)
+    # The states that a kill leaves before and after the cutover's last transaction on the target.
+    migration.kill_worker()
+    migration.get_path("cutover.json").write_text("1")
+    if is_target_complete:
+        migration.query_target("DROP SCHEMA waterline_migration CASCADE")
+    migration.query_source("INSERT INTO items VALUES (2)")
+    if is_target_complete:
+        with pytest.raises(CommandError, match="written after the interrupted cutover"):
+            migration.run_command("cutover")
+    else:
+        migration.run_command("cutover")
+        assert migration.query_target("TABLE items ORDER BY 1") == [(1,), (2,)]
+
+
+def test_inherited_not_valid_constraints_are_restored(migration: Migration):
+    migration.query_source("""
+        CREATE TABLE c_root (id int PRIMARY KEY, amount int);
+        CREATE TABLE b_child (PRIMARY KEY (id)) INHERITS (c_root);
+        CREATE TABLE a_leaf (PRIMARY KEY (id)) INHERITS (b_child);
+        CREATE TABLE parts (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+        CREATE TABLE old_part PARTITION OF parts FOR VALUES FROM (MINVALUE) TO (0);
+        INSERT INTO a_leaf VALUES (-1); INSERT INTO parts VALUES (-1)""")
+    for table in ("a_leaf", "b_child", "c_root", "parts"):
+        migration.query_source(f"""ALTER TABLE {table} ADD CONSTRAINT positive CHECK (id > 0) NOT VALID,
+            ADD CONSTRAINT required NOT NULL amount NOT VALID""")
+    migration.query_source("CREATE TABLE new_part PARTITION OF parts DEFAULT")
+    migration.start_migration()
+    migration.run_command("verify")
+    migration.run_command("cutover")
+    # pg_dump changes the flags of a later partition's constraints, so the control is a restore into stock PostgreSQL.
+    dump_path = migration.state_directory / "schema.dump"
+    control_url = migration.source_url.replace(f"/{migration.database}?", "/restored?")
+    migration.query_source("CREATE DATABASE restored")
+    run_process(POSTGRES_BIN_DIRECTORY / "pg_dump", "-sFc", f"--file={dump_path}", migration.source_url)
+    run_process(POSTGRES_BIN_DIRECTORY / "pg_restore", f"--dbname={control_url}", dump_path)
+    # The cutover adds the parent's constraint again, which leaves that of new_part NOT VALID.
+    query = """SELECT conrelid::regclass::text, conname, convalidated AND conrelid <> 'new_part'::regclass,
+        conislocal, coninhcount FROM pg_constraint WHERE conname IN ('positive', 'required') ORDER BY 1, 2"""
+    assert migration.query_target(query) == fetch_rows(control_url, query)

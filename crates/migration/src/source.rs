@@ -110,6 +110,14 @@ impl Source {
         command
     }
 
+    /// Returns a `pg_recvlogical` that logs its confirmations in English, and the LSN at which the source starts.
+    pub fn create_receiver_command(&self) -> Command {
+        let mut command = self.create_command("pg_recvlogical", "");
+        command.env("PGOPTIONS", format!("{} {SESSION_OPTIONS} -c client_min_messages=log", self.url.options));
+        command.env("LC_ALL", "C").arg("--verbose");
+        command
+    }
+
     pub fn create_psql_command(&self, url_suffix: &str) -> Command {
         let mut command = self.create_command("psql", url_suffix);
         command.args(["-XqAt", "--set=VERBOSITY=verbose", "--set=ON_ERROR_STOP=on"]);

@@ -104,7 +104,7 @@ impl Copier<'_> {
             let mut snapshots = self.snapshots.lock().await;
             if snapshots.len() == known_snapshots.len() {
                 // No snapshot can read a table that was dropped and created again.
-                self.migration.check_source_schema().await?;
+                self.migration.check_source_unchanged().await?;
                 snapshots.push(Snapshot::export_snapshot(self.migration, true).await?.0);
                 self.migration.directory.write_json(SNAPSHOTS_FILE, &*snapshots)?;
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use waterline_migration::apply::fetch_applied_cursor;
 use waterline_migration::get_sqlstate;
 use waterline_migration::source::format_lsn;
 
@@ -17,6 +18,7 @@ use super::worker::{ApplyGuard, start_worker, stop_worker};
 /// The source must commit no change for at least this long.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(500);
 const OBJECT_NOT_IN_PREREQUISITE_STATE: &str = "55000";
+const UNDEFINED_TABLE: &str = "42P01";
 const OPEN_WRITERS_QUERY: &str = "
 SELECT string_agg(name, ', ') FROM (
     SELECT 'process ' || pid FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL AND usesysid IS NOT NULL
@@ -77,7 +79,7 @@ async fn complete_target(migration: &Migration) -> Result<u64> {
     let (start_lsn, idle_timer) = (migration.source.emit_marker().await?, tokio::time::sleep(MIN_IDLE_DURATION));
     // pg_dump would wait for the locks of open DDL.
     require_no_open_writers(migration).await?;
-    migration.check_source_schema().await?;
+    migration.check_source_unchanged().await?;
     let start_cursor = guard.apply_until(start_lsn).await?;
     migration.retry_operation(async || refresh_materialized_views(migration).await).await?;
     migration.retry_operation(async || copy_sequences(migration).await).await?;
@@ -90,9 +92,40 @@ async fn complete_target(migration: &Migration) -> Result<u64> {
         change_count == 0,
         "the source is still being written (changes during the cutover: {change_count}); stop its writers and run the cutover again"
     );
+    // The stream has no DDL, and no rows of a table that was created during the cutover.
+    migration.check_source_unchanged().await?;
     migration.directory.write_json(CUTOVER_FILE, &end_lsn)?;
     stop_worker(migration).await?;
     Ok(end_lsn)
+}
+
+/// The application may have written to the source again after a cutover was interrupted at `lsn`.
+async fn resume_cutover(migration: &Migration, lsn: u64) -> Result<u64> {
+    stop_worker(migration).await?;
+    let read_progress = async || fetch_applied_cursor(&migration.target.open_connection().await?).await;
+    match migration.retry_operation(read_progress).await {
+        Err(error) if get_sqlstate(&error) == Some(UNDEFINED_TABLE) => {}
+        result => {
+            result?;
+            std::fs::remove_file(migration.directory.path.join(CUTOVER_FILE))?;
+            return complete_target(migration).await;
+        }
+    }
+    let query = format!(
+        "SELECT count(*) FROM (SELECT FROM (SELECT slot_name FROM pg_replication_slots WHERE slot_name = '{}' OFFSET 0) AS slot,
+            pg_logical_slot_peek_binary_changes(slot_name, NULL, NULL, 'proto_version', '1', 'publication_names', slot_name::text)
+        GROUP BY xid::text HAVING max(lsn) > '{}' AND bool_or(chr(get_byte(data, 0)) IN ('I', 'U', 'D', 'T'))) AS transactions",
+        migration.plan.slot_name,
+        format_lsn(lsn)
+    );
+    let transaction_count = migration.retry_operation(async || migration.source.run_script(&query).await).await?;
+    ensure!(
+        transaction_count == "0",
+        "the source was written after the interrupted cutover at LSN {} (transactions that the target lacks: \
+         {transaction_count}); abort the migration",
+        format_lsn(lsn)
+    );
+    Ok(lsn)
 }
 
 /// Drops the slot and the publication, and then the migration's directory.
@@ -116,10 +149,15 @@ pub async fn run_cutover(migration: &Migration) -> Result<()> {
     let _command_lock = migration.directory.acquire_lock(COMMAND_LOCK).await?;
     ensure!(migration.directory.has_file(PLAN_FILE), "the migration has ended");
     let lsn = match migration.directory.read_json(CUTOVER_FILE)? {
-        Some(lsn) => stop_worker(migration).await.map(|()| lsn)?,
+        Some(lsn) => resume_cutover(migration, lsn).await?,
         None => complete_target(migration).await?,
     };
-    let remove_schema = async || migration.target.open_connection().await?.execute_script(REMOVE_PROGRESS_SCHEMA).await;
+    let remove_schema = async || {
+        let connection = migration.target.open_connection().await?;
+        // With a separate COMMIT, the script of a killed command is rolled back.
+        connection.execute_script(&format!("BEGIN; {REMOVE_PROGRESS_SCHEMA}")).await?;
+        connection.execute_script("COMMIT").await
+    };
     migration.retry_operation(remove_schema).await.context("the cutover was interrupted; run it again")?;
     remove_migration(migration)
         .await
@@ -130,13 +168,13 @@ pub async fn run_cutover(migration: &Migration) -> Result<()> {
 
 pub async fn abort_migration(migration: &Migration) -> Result<()> {
     let _command_lock = migration.directory.acquire_lock(COMMAND_LOCK).await?;
-    ensure!(
-        !migration.directory.has_file(CUTOVER_FILE),
-        "the cutover was interrupted; run `waterline migrate cutover` again"
-    );
+    let target_state = match migration.directory.read_json(CUTOVER_FILE)? {
+        Some(lsn) => format!("has the source's changes through LSN {}, and may be in use", format_lsn(lsn)),
+        None => "is incomplete; drop it before the next start".to_owned(),
+    };
     stop_worker(migration).await?;
     remove_migration(migration).await?;
     let (slot_name, database) = (&migration.plan.slot_name, &migration.plan.database);
-    println!("dropped_slot {slot_name}\nthe target database {database:?} is incomplete; drop it before the next start");
+    println!("dropped_slot {slot_name}\nthe target database {database:?} {target_state}");
     Ok(())
 }

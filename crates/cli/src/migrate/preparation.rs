@@ -4,36 +4,34 @@ use anyhow::{Result, ensure};
 use waterline_migration::apply::format_progress_schema;
 use waterline_migration::{PermanentError, get_sqlstate};
 
+use super::continuity::{SLOT_FILE, create_recorded_slot};
 use super::report::{INVALID_CATALOG_NAME, open_maintenance_connection};
 use super::state::Migration;
-
-/// Exists once the slot does. A lost slot is never created again, because the stream would have a gap.
-pub const SLOT_FILE: &str = "slot.json";
 
 const SUSPEND_OBJECTS: &str = include_str!("suspend_objects.sql");
 pub const REMOVE_PROGRESS_SCHEMA: &str = "
 DO $$ DECLARE statement text; BEGIN
     IF to_regnamespace('waterline_migration') IS NULL THEN RETURN; END IF;
-    FOR statement IN SELECT restore_statement FROM waterline_migration.suspended_objects LOOP EXECUTE statement; END LOOP;
+    FOR statement IN SELECT restore_statement FROM waterline_migration.suspended_objects ORDER BY depth DESC LOOP
+        EXECUTE statement;
+    END LOOP;
     DROP SCHEMA waterline_migration CASCADE;
 END $$";
 
 /// The publication lists the checked tables. With FOR ALL TABLES, UPDATEs of a later table without a key would fail.
 async fn create_slot(migration: &Migration) -> Result<()> {
-    migration.check_source_schema().await?;
+    migration.check_source_unchanged().await?;
     let name = &migration.plan.slot_name;
     let tables = Vec::from_iter(migration.plan.tables.iter().map(|table| format!("ONLY {}", table.name))).join(", ");
     let table_clause = if tables.is_empty() { tables } else { format!("FOR TABLE {tables}") };
     let script = format!(
-        "SELECT NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}') AS is_missing,
-            CASE WHEN :SERVER_VERSION_NUM >= 180000 THEN 'WITH (publish_generated_columns = stored)' ELSE '' END AS options \\gset
-        \\if :is_missing
-            CREATE PUBLICATION {name} {table_clause} :options;
-        \\endif
-        SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots WHERE slot_name = '{name}' \\gset
-        SELECT lsn FROM pg_create_logical_replication_slot('{name}', 'pgoutput')"
+        "SELECT CASE WHEN :SERVER_VERSION_NUM >= 180000 THEN 'WITH (publish_generated_columns = stored)' ELSE '' END AS options \\gset
+        SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{name}';
+        DROP PUBLICATION IF EXISTS {name};
+        CREATE PUBLICATION {name} {table_clause} :options"
     );
-    migration.directory.write_json(SLOT_FILE, &migration.source.run_script(&script).await?)
+    migration.source.run_script(&script).await?;
+    create_recorded_slot(migration).await
 }
 
 pub async fn prepare_databases(migration: &Migration) -> Result<()> {

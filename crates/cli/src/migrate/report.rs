@@ -22,6 +22,8 @@ FROM pg_database, to_jsonb(pg_database) AS fields WHERE datname = current_databa
 const RELATION_QUERY: &str = "
 SELECT oid::regclass::text FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'S') AND relpersistence <> 't'
     AND relnamespace::regnamespace::text <> 'waterline' LIMIT 1";
+/// After an error, each of the transaction's objects is restored separately.
+const OBJECTS_PER_TRANSACTION: usize = 200;
 pub const INVALID_CATALOG_NAME: &str = "3D000";
 
 #[derive(Deserialize)]
@@ -90,8 +92,16 @@ async fn find_refused_objects(migration: &Migration) -> Result<Vec<String>> {
         maintenance.execute_script(&format!("CREATE DATABASE {name} TEMPLATE template0")).await?;
     }
     let connection = migration.target.with_name(&name).open_connection().await?;
-    for (object, statements) in split_dump(&migration.plan.schema_dump) {
-        record_result(&object, connection.execute_script(statements).await)?;
+    for objects in Vec::from_iter(split_dump(&migration.plan.schema_dump)).chunks(OBJECTS_PER_TRANSACTION) {
+        let script = Vec::from_iter(objects.iter().map(|&(_, statements)| statements)).join("\n");
+        match connection.execute_script(&script).await {
+            Err(error) if is_permanent(&error) => {
+                for (object, statements) in objects {
+                    record_result(object, connection.execute_script(statements).await)?;
+                }
+            }
+            result => result?,
+        }
     }
     drop(connection);
     maintenance.execute_script(&drop_statement).await?;

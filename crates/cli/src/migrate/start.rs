@@ -9,6 +9,7 @@ use clap::Args;
 use waterline_migration::source::SourceUrl;
 use waterline_migration::table::TABLES_QUERY;
 
+use super::continuity::check_stream_continuity;
 use super::report::{SourceDatabase, print_report};
 use super::state::{
     COMMAND_LOCK, CUTOVER_FILE, Migration, MigrationTarget, PLAN_FILE, POLL_INTERVAL, Plan, create_source,
@@ -102,6 +103,7 @@ async fn wait_for_copy(migration: &Migration) -> Result<()> {
     loop {
         let state = require_running_worker(migration)?;
         if state.phase == Phase::Following {
+            check_stream_continuity(migration).await?;
             println!(
                 "copied_tables {}\nfollowing the slot {} in the background",
                 migration.plan.tables.len(),

@@ -19,6 +19,7 @@ use waterline_migration::{create_schema_error, is_permanent};
 use waterline_protocol::config::split_address;
 use waterline_protocol::{ClusterConfig, Role};
 
+use super::continuity::check_stream_continuity;
 use super::report::split_dump;
 use crate::target::Target;
 
@@ -150,7 +151,9 @@ impl Migration {
         )
     }
 
-    pub async fn check_source_schema(&self) -> Result<()> {
+    /// Fails if the schema, the publication or the slot was modified.
+    pub async fn check_source_unchanged(&self) -> Result<()> {
+        check_stream_continuity(self).await?;
         let (dump, tables) =
             tokio::try_join!(self.source.dump_schema(), self.source.query_rows::<Table>(TABLES_QUERY))?;
         let old_dump = &self.plan.schema_dump;

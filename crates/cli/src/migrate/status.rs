@@ -58,6 +58,9 @@ pub async fn print_status(migration: &Migration, is_json: bool) -> Result<()> {
         }
     };
     fields.extend([("database", json!(migration.plan.database)), ("slot", json!(migration.plan.slot_name))]);
+    // On a full disk the worker cannot save its error.
+    let write_error = migration.directory.write_json("write_probe.json", &()).err();
+    fields.push(("spool_error", json!(write_error.map(|error| format!("{error:#}")))));
     let (target, slot) = tokio::join!(describe_target(migration), describe_slot(migration));
     for (error_name, result) in [("target_error", target), ("source_error", slot)] {
         fields.extend(result.unwrap_or_else(|error| vec![(error_name, json!(format!("{error:#}")))]));

@@ -9,7 +9,9 @@ UNION ALL
 -- The source's older rows may violate a NOT VALID constraint.
 SELECT format('ALTER %s DROP CONSTRAINT %I', object, conname),
     format('ALTER %s ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %2$I ON %4$s IS %5$L', object, conname, pg_get_constraintdef(oid),
-        regexp_replace(object, '^TABLE ', ''), obj_description(oid, 'pg_constraint')), coninhcount
+        regexp_replace(object, '^TABLE ', ''), obj_description(oid, 'pg_constraint')),
+    (WITH RECURSIVE ancestors (id) AS (SELECT conrelid UNION SELECT inhparent FROM pg_inherits JOIN ancestors ON inhrelid = id)
+        SELECT count(*) FROM ancestors)
 FROM pg_constraint, coalesce('TABLE ' || nullif(conrelid, 0)::regclass, 'DOMAIN ' || contypid::regtype) AS object
 WHERE contype IN ('c', 'n') AND NOT convalidated AND conenforced AND conislocal;
 

@@ -62,7 +62,7 @@ async fn find_differences(migration: &Migration) -> Result<(u64, Vec<String>)> {
 pub async fn compare_checksums(migration: &Migration) -> Result<()> {
     require_running_worker(migration)?;
     require_finished_copy(migration).await?;
-    migration.check_source_schema().await?;
+    migration.check_source_unchanged().await?;
     let (lsn, differences) = migration.retry_operation(async || find_differences(migration).await).await?;
     ensure!(
         differences.is_empty(),

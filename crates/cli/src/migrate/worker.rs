@@ -13,6 +13,7 @@ use waterline_migration::apply::apply_spool;
 use waterline_migration::spool::Cursor;
 use waterline_migration::{PermanentError, is_permanent};
 
+use super::continuity::{ReceiverLog, SLOT_FILE};
 use super::copy::{CopyProgress, copy_tables};
 use super::preparation::prepare_databases;
 use super::state::{Migration, PLAN_FILE, POLL_INTERVAL, RETRY_INTERVAL};
@@ -140,8 +141,10 @@ impl Worker<'_> {
     #[allow(unsafe_code)]
     async fn run_receiver(&self) -> Result<()> {
         let Migration { source, spool, plan, .. } = self.migration;
+        let mut log = ReceiverLog::open_log(self.migration)?;
         spool.start_segment(true)?;
-        let mut command = source.create_command("pg_recvlogical", "");
+        let mut command = source.create_receiver_command();
+        command.stderr(log.file.try_clone()?);
         command.args(["--start", "--no-loop", "--fsync-interval=1", "--status-interval=1", "--slot", &plan.slot_name]);
         command.args(["-oproto_version=1", "-omessages=true", &format!("-opublication_names={}", plan.slot_name)]);
         command.arg("--file").arg(spool.get_output_path()).stdin(self.lock.try_clone()?);
@@ -152,9 +155,9 @@ impl Worker<'_> {
         let mut exit = std::pin::pin!(child.wait_with_output());
         while self.migration.directory.has_file(PLAN_FILE) {
             if let Ok(output) = timeout(RETRY_INTERVAL, &mut exit).await {
-                let output = output?;
-                bail!("{} ({})", String::from_utf8_lossy(&output.stderr).trim().replace('\n', " "), output.status);
+                bail!("{} ({})", log.read_errors()?, output?.status);
             }
+            log.check_and_rewind(self.migration)?;
             let size_bytes = spool.get_output_path().metadata()?.len();
             if self.state.borrow().receive_error.is_some()
                 && (size_bytes > 0 || start_time.elapsed() > RECEIVER_CONNECT_TIMEOUT)
@@ -169,15 +172,17 @@ impl Worker<'_> {
         Ok(())
     }
 
-    /// Returns if the migration's directory is deleted.
-    async fn drain_slot(&self) {
+    /// Returns if the migration's directory is deleted, and fails if the stream has a gap.
+    async fn drain_slot(&self) -> Result<()> {
         while self.migration.directory.has_file(PLAN_FILE) {
-            let has_slot = self.migration.directory.has_file(super::preparation::SLOT_FILE);
+            let has_slot = self.migration.directory.has_file(SLOT_FILE);
             if has_slot && let Err(error) = self.run_receiver().await {
+                ensure!(!error.is::<PermanentError>(), error);
                 self.record_error(&error, |state| &mut state.receive_error);
             }
             sleep(if has_slot { RETRY_INTERVAL } else { POLL_INTERVAL }).await;
         }
+        Ok(())
     }
 
     fn record_error(&self, error: &anyhow::Error, get_field: fn(&mut WorkerState) -> &mut Option<String>) {
@@ -206,7 +211,7 @@ impl Worker<'_> {
     /// The spool is applied even while the source is unreachable.
     async fn watch_source_schema(&self) -> Result<()> {
         loop {
-            match self.migration.check_source_schema().await {
+            match self.migration.check_source_unchanged().await {
                 Err(error) if error.is::<PermanentError>() => return Err(error),
                 _ => sleep(SCHEMA_CHECK_INTERVAL).await,
             }
@@ -232,7 +237,7 @@ impl Worker<'_> {
             if is_permanent(&error) {
                 // A schema change also causes other errors, such as a missing column during the copy.
                 let schema_error =
-                    self.migration.check_source_schema().await.err().filter(anyhow::Error::is::<PermanentError>);
+                    self.migration.check_source_unchanged().await.err().filter(anyhow::Error::is::<PermanentError>);
                 self.record_error(&schema_error.unwrap_or(error), |state| &mut state.error);
                 self.update_state(|state| state.phase = Phase::Failed);
                 break;
@@ -254,8 +259,16 @@ pub async fn run_worker(migration: &Migration) -> Result<()> {
     migration.spool.start_segment(false)?;
     let worker = Worker { migration, lock, state: state.into() };
     migration.directory.write_json(WORKER_FILE, &worker.state)?;
-    tokio::select! {
-        () = worker.drain_slot() => Ok(()),
+    let result = tokio::select! {
+        result = worker.drain_slot() => result,
         () = worker.fill_target() => Ok(()),
+    };
+    if let Err(error) = result {
+        worker.record_error(&error, |state| &mut state.error);
+        worker.update_state(|state| state.phase = Phase::Failed);
+        while migration.directory.has_file(PLAN_FILE) {
+            sleep(RETRY_INTERVAL).await;
+        }
     }
+    Ok(())
 }
