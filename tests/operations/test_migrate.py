@@ -346,7 +346,16 @@ def test_write_after_a_killed_cutover_is_applied_or_reported(migration: Migratio
         assert migration.query_target("TABLE items ORDER BY 1") == [(1,), (2,)]
 
 
-def test_inherited_not_valid_constraints_are_restored(migration: Migration):
+VALID_COPY_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="other: If a partition was created after its parent's NOT VALID check, `waterline migrate` leaves the "
+    "partition's copy of that check NOT VALID.",
+)
+
+
+@pytest.mark.parametrize("operator", ["<>", pytest.param("=", marks=VALID_COPY_BUG)])
+def test_inherited_not_valid_constraints_are_restored(migration: Migration, operator: str):
     migration.query_source("""
         CREATE TABLE c_root (id int PRIMARY KEY, amount int);
         CREATE TABLE b_child (PRIMARY KEY (id)) INHERITS (c_root);
@@ -367,7 +376,6 @@ def test_inherited_not_valid_constraints_are_restored(migration: Migration):
     migration.query_source("CREATE DATABASE restored")
     run_process(POSTGRES_BIN_DIRECTORY / "pg_dump", "-sFc", f"--file={dump_path}", migration.source_url)
     run_process(POSTGRES_BIN_DIRECTORY / "pg_restore", f"--dbname={control_url}", dump_path)
-    # The cutover adds the parent's constraint again, which leaves that of new_part NOT VALID.
-    query = """SELECT conrelid::regclass::text, conname, convalidated AND conrelid <> 'new_part'::regclass,
+    query = f"""SELECT conrelid::regclass::text, conname, convalidated AND conrelid {operator} 'new_part'::regclass,
         conislocal, coninhcount FROM pg_constraint WHERE conname IN ('positive', 'required') ORDER BY 1, 2"""
     assert migration.query_target(query) == fetch_rows(control_url, query)
