@@ -138,3 +138,14 @@ def test_abandoned_slot_is_invalidated_at_its_limit(cluster: Cluster) -> None:
         wait_until(lambda: "invalidated" in str(cluster.get_status()["problems"]), "the problem in the status")
         connection.execute("SELECT pg_drop_replication_slot('abandoned')")
         wait_until(cluster.is_healthy)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="other: A role without REPLICATION can open a replication connection. Its replication commands get 42501.",
+)
+def test_login_requires_replication_attribute(cluster: Cluster) -> None:
+    cluster.query("CREATE ROLE ordinary LOGIN PASSWORD 'secret'")
+    with pytest.raises(psycopg.OperationalError, match="permission denied"):
+        cluster.connect_postgres(replication="database", user="ordinary", password="secret").close()

@@ -379,3 +379,15 @@ def test_inherited_not_valid_constraints_are_restored(migration: Migration, oper
     query = f"""SELECT conrelid::regclass::text, conname, convalidated AND conrelid {operator} 'new_part'::regclass,
         conislocal, coninhcount FROM pg_constraint WHERE conname IN ('positive', 'required') ORDER BY 1, 2"""
     assert migration.query_target(query) == fetch_rows(control_url, query)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="other: During `waterline migrate`, a publication FOR ALL TABLES in the target includes the tool's tables.",
+)
+def test_state_tables_are_not_published(migration: Migration):
+    migration.query_source("CREATE TABLE items (id int PRIMARY KEY)")
+    migration.start_migration()
+    migration.query_target("CREATE PUBLICATION everything FOR ALL TABLES")
+    assert migration.query_target("SELECT tablename FROM pg_publication_tables") == [("items",)]
