@@ -372,8 +372,8 @@ def test_inherited_not_valid_constraints_are_restored(migration: Migration, oper
     migration.run_command("cutover")
     # pg_dump changes the flags of a later partition's constraints, so the control is a restore into stock PostgreSQL.
     dump_path = migration.state_directory / "schema.dump"
-    control_url = migration.source_url.replace(f"/{migration.database}?", "/restored?")
-    migration.query_source("CREATE DATABASE restored")
+    control_url = migration.source_url.replace(f"/{migration.database}?", f"/{migration.database}_restored?")
+    migration.query_source(f"CREATE DATABASE {migration.database}_restored")
     run_process(POSTGRES_BIN_DIRECTORY / "pg_dump", "-sFc", f"--file={dump_path}", migration.source_url)
     run_process(POSTGRES_BIN_DIRECTORY / "pg_restore", f"--dbname={control_url}", dump_path)
     query = f"""SELECT conrelid::regclass::text, conname, convalidated AND conrelid {operator} 'new_part'::regclass,
