@@ -6,4 +6,4 @@ that stores a change's position, and after a restart skips through it, would los
 A transaction now uses the positions of its intents first. It logs one empty intent for each further 65,534 changes, and so does a bulk job.
 More bits for the change's index would shorten the life of the log's positions. Counting back from the commit would reuse other transactions' positions.
 
-`tests/feed/test_positions.py` had 196,605 distinct positions for 420,003 messages before the fix.
+`tests/feed/test_change_positions.py` had 196,605 distinct positions for 420,003 messages before the fix.
