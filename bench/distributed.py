@@ -108,6 +108,10 @@ def run_observer(arguments: argparse.Namespace) -> None:
     record.new_row_counts = workload.count_rows(cluster)
     write_record(record, arguments.output)
     workload.check_final_state(cluster)
+    for engine in ("postgres", "duckdb"):
+        if (row_counts := workload.count_rows(cluster, engine)) != record.new_row_counts:
+            raise AssertionError(f"{engine} counts {row_counts}, and the query server {record.new_row_counts}")
+    print(f"PostgreSQL, the query server and DuckDB count {record.new_row_counts}.", flush=True)
 
 
 def run_analysis(arguments: argparse.Namespace) -> None:

@@ -2,22 +2,29 @@
 
 import itertools
 import math
+import random
+import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from typing import Any
 
 import adbc_driver_manager
 import duckdb
 import numpy
 
 from harness import Cluster, Engine
+from harness.engines import quote_literal
 from harness.workload import INVARIANTS, REPORTS
 
 SAMPLE_INTERVAL_SECONDS = 1
 ANALYST_ENGINES: tuple[Engine, ...] = ("duckdb", "query-server")
+# By default, each of a machine's analysts would take 80% of its memory.
+DUCKDB_MEMORY_LIMIT = "2GB"
+QUERY_ERRORS = (duckdb.Error, adbc_driver_manager.Error, OSError)
 
 
 @dataclass(frozen=True)
@@ -94,6 +101,33 @@ def sample_lag(cluster: Cluster, stop_event: threading.Event, progress_interval_
     return samples
 
 
+def connect_analyst(cluster: Cluster, engine: Engine) -> Any:
+    """Tries the engine's servers in random order, as a load balancer would."""
+    server_count = len(cluster.get_node_names("metadata" if engine == "duckdb" else "query"))
+    *indexes, last_index = random.sample(range(server_count), server_count)
+
+    def connect_server(index: int) -> Any:
+        if engine == "duckdb":
+            return cluster.connect_duckdb(metadata_index=index)
+        return cluster.connect_query_server(query_index=index)
+
+    for index in indexes:
+        with suppress(*QUERY_ERRORS):
+            return connect_server(index)
+    return connect_server(last_index)
+
+
+def run_statement(cluster: Cluster, engine: Engine, statement: str) -> Any:
+    with tempfile.TemporaryDirectory() as spill_directory, connect_analyst(cluster, engine) as connection:
+        if engine == "duckdb":
+            connection.execute(f"SET memory_limit = '{DUCKDB_MEMORY_LIMIT}'")
+            connection.execute(f"SET temp_directory = {quote_literal(spill_directory)}")
+            return connection.execute(statement).fetchall()
+        with connection.cursor() as cursor:
+            cursor.execute(statement)
+            return cursor.fetchall()
+
+
 def run_analyst(cluster: Cluster, stop_event: threading.Event, engine: Engine) -> list[float]:
     """Alternates reports and invariants until `stop_event` is set, and returns each query's duration in seconds."""
     durations = []
@@ -102,8 +136,8 @@ def run_analyst(cluster: Cluster, stop_event: threading.Event, engine: Engine) -
             break
         start_time = time.monotonic()
         try:
-            rows = cluster.query(statement, engine)
-        except (duckdb.Error, adbc_driver_manager.Error, OSError) as error:
+            rows = run_statement(cluster, engine, statement)
+        except QUERY_ERRORS as error:
             print(f"  {engine} failed: {error}", flush=True)
             durations.append(math.nan)
             stop_event.wait(SAMPLE_INTERVAL_SECONDS)

@@ -1,6 +1,6 @@
 # A change of a composite type corrupted an index on a function
 
-- **Found by** a model that tested leads.
+- **Found by** a model that investigated suspected bugs.
 - **Symptom.** After ALTER TYPE ... ADD or DROP ATTRIBUTE, an index on a function of that result type missed rows and accepted
   duplicates.
 - **Cause.** The check for such indexes used `pg_depend`, where the index depends on the function and not on its type.

@@ -1,6 +1,6 @@
 # DISTINCT above a join returned each group many times
 
-Found by a model that tested leads.
+Found by a model that investigated suspected bugs.
 
 **Symptom.** 9,203 rows instead of 250.
 

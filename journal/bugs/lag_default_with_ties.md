@@ -1,6 +1,6 @@
 # `lag` with a default returned NULL
 
-Found by a model that tested leads.
+Found by a model that investigated suspected bugs.
 
 **Symptom.** With ties in the order and a second window, `lag(quantity, 1, 0)` was NULL in one row of each partition.
 

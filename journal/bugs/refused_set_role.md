@@ -1,6 +1,6 @@
 # refused_set_role
 
-- **Found by:** A model that tested leads.
+- **Found by:** A model that investigated suspected bugs.
 - **Symptom:** A query pipelined behind a refused SET ROLE returned the previous tenant's rows.
 - **Cause:** The gateway failed the SET and ran the next batch.
 - **Fix:** Every batch that arrives before the error leaves the gateway is refused too, and `statement_timeout` does not apply to a SET in a queue. So is one behind a SET that a backend fails while it waits for its catalog. A statement sent after the error has left still runs: the gateway cannot tell whether the client has read it.

@@ -1,6 +1,6 @@
 # A waiting UPDATE held all its later rows
 
-Found by a model that tested leads. While it waited for a unique key or in a trigger, SKIP LOCKED omitted rows that it had not
+Found by a model that investigated suspected bugs. While it waited for a unique key or in a trigger, SKIP LOCKED omitted rows that it had not
 reached, and their writers deadlocked with it.
 
 **Cause.** Rows were locked in batches whatever the statement did between them, and a batch can only be released whole.

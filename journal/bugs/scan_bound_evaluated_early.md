@@ -1,6 +1,6 @@
 # A scan evaluated a comparison once and early
 
-Found by a model that tested leads. A cursor that filtered by a setting lost cold rows, and a subquery that no row reached
+Found by a model that investigated suspected bugs. A cursor that filtered by a setting lost cold rows, and a subquery that no row reached
 inserted a row.
 
 **Cause.** To skip files, a scan evaluated any bound without a column or a volatile function. An uncorrelated subquery looks like

@@ -1,6 +1,6 @@
 # A Trino filter on a column named `_column_N` lost rows
 
-Found by a model that tested leads.
+Found by a model that investigated suspected bugs.
 
 - **Symptom.** `WHERE _column_2 = 20` returned no row.
 - **Cause.** The Parquet name that was generated for one column was another column's SQL name, and Trino before 436 filters by name.

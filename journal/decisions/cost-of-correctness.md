@@ -1,6 +1,6 @@
 # What the fixes of wrong answers cost in speed
 
-The fixes landed between changes for speed, so pairs of commits would have measured a design that no longer exists. Instead a trial
+The fixes were committed between changes for speed, so pairs of commits would have measured a design that no longer exists. Instead a trial
 build of f2c0d66 could turn off each fix that lies on the main job's path. The others are not on it: DDL, reads of the past, expression
 indexes, `ctid`, the query server and the Iceberg types.
 

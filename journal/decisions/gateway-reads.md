@@ -16,7 +16,7 @@ Only the chosen options were built.
 
 ## Gain by itself
 
-A development build on 12 cores, which also ran the client and others' compilers. Two alternating runs of 3 s, switched by `waterline.enable_gateway_reads`.
+A development build on 12 cores, which also ran the client and compilers. Two alternating runs of 3 s, switched by `waterline.enable_gateway_reads`.
 Such rates vary by a factor of two or more, so the CPU times say more. They are µs for each transaction.
 
 | Load | | Per second | Gateway | Backends | Log | Page servers |

@@ -48,12 +48,12 @@ Cost, counted: each client sends about 8 probes a second to each log node, and 8
 | Does a standby receive the log in advance? | Yes: half as much replication traffic again, for a rare event. | No. It copies the retained log when it is needed. |
 | How does a new leader continue a replacement? | A record of it. A target size from the configuration, which changes when a dead node is deleted. | An even membership removes its dead member, and an odd one adds a standby. |
 
-The gain in degraded seconds is not measured. At a load average of 100 to 170 on 32 cores, the benchmark counted 13.5 of 13.5 s as degraded without any fault. Its runs
+`docs/operations/overload.md` has the figures of an idle machine. At a load average of 100 to 170 on 32 cores, the benchmark counted 13.5 of 13.5 s as degraded without any fault. Its runs
 with a paused, slow or throttled page server had no error, and `kill-zone` had only 64 lost connections, as many as the killed node had.
 
 ## Open
 
-- After the loss of a zone, the new lock owners wait for the fence of the dead compute node, about 0.9 s after the election. A probe of its port could shorten that.
-- Saturation is measured over 2 s and a verdict takes 1 s, so the start of an uneven overload can cause one move. Ten minutes of overload were not run.
+- After a silent loss of a zone, the new lock owners wait for the fence of the dead compute node, about 0.9 s after the election. A [probe](dead-compute-probe.md) helps only if its port refuses connections.
+- Saturation is measured over 2 s and a verdict takes 1 s, so the start of an uneven overload can cause one move. Ten minutes of even overload moved no role.
 - Probations end with the leader's term. A hand-over can move shards to an unreachable server.
 - Only clients observe. Log nodes could send the same report, which would cover a leader that is slow only toward its followers.

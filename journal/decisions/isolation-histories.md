@@ -7,7 +7,7 @@ way to return a stale row.
 
 | Option | Outcome |
 |---|---|
-| One vertex for each transaction, as in Adya's thesis | Not enough. READ COMMITTED then forbids only G0 and G1, so a statement that reads half of a commit passes. |
+| One vertex for each transaction, as in the thesis *Weak Consistency* | Not enough. READ COMMITTED then forbids only G0 and G1, so a statement that reads half of a commit passes. |
 | **One vertex for each commit and each snapshot** | Chosen. A snapshot is a statement in READ COMMITTED and a transaction otherwise, so any cycle is an anomaly, and levels can be mixed in one history. Real time is one more kind of edge. SERIALIZABLE merges each transaction's vertices. |
 
 A key that a predicate did not match has an unknown version. The candidates are the versions that do not match and that real

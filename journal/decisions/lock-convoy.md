@@ -65,7 +65,7 @@ Each thread's CPU time was level through the dip, and 40% of the cores were idle
 varied more (52, 59, 49, 55, 49 and 42 thousand a second). The rate is the busiest customer's chain of hand-overs, about 3 ms each, divided by its share
 of 0.4%. So it follows the latency of a wake-up, which the host decides.
 
-On a machine with priority at its host, at a0916a8:
+On another machine, at a0916a8:
 
 | Thousands a second, for each 10 s | Slowest, as a share of the first | Seconds that the cores waited for the host |
 |---|---|---|

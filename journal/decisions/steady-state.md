@@ -126,3 +126,14 @@ The two caches of entries have a limit of 64 MiB each, and the indexes of positi
 **The compactor** keeps only the manifest and a cache of 1/32 of its budget between jobs. Its samples depend on the running job, and range from 209 to 457 MiB. The last
 quarter's median is 2% above the first's. Its last ten samples were all at least 275 MiB, which is unexplained but fits the same cause: in the further run, about 70 MiB
 were missing from its partly used huge pages.
+
+## With and without huge pages
+
+Two runs of 80 minutes, of the form that evicts by command, ran side by side on a development build of 39505730. One had transparent huge pages disabled by `prctl`. `smaps_rollup` was read every 30 s.
+
+**The log nodes' steps are `khugepaged`.** In the run with huge pages, one log node's `AnonHugePages` rose from 72 to 242 MiB within 2.5 minutes, and its anonymous memory from 232 to 263 MiB with it. The other two
+and the compactor took such steps too, and all declined afterwards. Without huge pages there was no step, and the log nodes' last three quarters were 202, 204 and 203; 156, 156 and 155; and 151, 143 and 143 MiB.
+
+**Both runs still failed the check of memory**, for the transcoder (64, 72 and 82 MiB in the last three quarters) and page servers (up to 22 MiB). The stored data grew from 94 to 150 MB meanwhile, and the
+transcoder's cache from 297 to 492 entries. A third run updated rows of constant tables: over 21,000 folds the transcoder's memory stayed between 32 and 38 MiB after the third minute. So nothing leaks for each fold.
+The growth follows the cache's entries, by more than their counted size, as found above for mimalloc's pages. The check was left as it is.

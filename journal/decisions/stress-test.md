@@ -52,7 +52,7 @@ compute node, the exact comparison already covers P3 across nodes.
 |---|---|
 | The page server without a usable disk (573c8ab) | Too lax. It no longer checked that the flush had failed, and the healthy replica could answer. It now kills that replica and compares exact counts |
 | The speculation race on an uncontended row (6b202aa) | As strict: the race is on the written row, and only the row that is read changed |
-| Accepting DuckDB's abort (6b202aa) | Too lax: it accepted any SIGABRT. I first made every exit fail, believing that the abort needed credential refresh. Seed 42 disproved that: DuckDB also aborts when the GET of a manifest fails. Only that abort is accepted now |
+| Accepting DuckDB's abort (6b202aa) | Too lax: it accepted any SIGABRT. The first replacement made every exit fail, in the belief that the abort needed credential refresh. Seed 42 disproved that: DuckDB also aborts when the GET of a manifest fails. Only that abort is accepted now |
 | Waiting for Trino's worker (79c11d6) | As strict: it retries one error of Trino's own start |
 | The simulator's deposed owner (7d0b89e) | Stricter: it only appends a case |
 | The Flight SQL timeout (34ef496) | Too lax: a query that hung for 60 s counted as an ordinary error, as did every analytics error and XX001. A timeout now needs a fault of the query server |
@@ -68,7 +68,7 @@ compute node, the exact comparison already covers P3 across nodes.
 | 27 machines, development build of 2b93633 | Kills, pauses, cuts and power loss | 6,459,006 | 36,586 | 0 |
 | 27 machines, release build of edaddb0 | The same | 8,172,343 | 40,019 | 0 |
 | One overloaded machine, 70e3975, seed 71, 20 customers | 14 single, 4 combined, a total crash; 6,936 hand-overs inside a group | 114,082 | 279 | 0 |
-| 54 machines, development build of 8cde82c | As in `docs/guide/promises.md` | 7,649,628 | 45,651 | 0 |
+| 54 machines, development build of 8cde82c | [Splits, kills, pauses and power losses](superseded-measurements.md#the-stress-test-on-54-machines) | 7,649,628 | 45,651 | 0 |
 
 In the third run, about 30 sessions per compute node were waiting for row locks when sampled, for 2.5 s on average and up
 to 8.5 s. A queue of 330 sessions that takes 8 s is one row at about 40 commits a second, and the busiest customer was offered

@@ -73,8 +73,10 @@ class OffloadComparison:
         # PostgreSQL can compute the outermost select list itself, but not that of a subquery.
         prefix = f"SELECT * FROM (SELECT id, {expression} AS value FROM facts WHERE id IN"
         if valid_ids := [str(row_id) for row_id, _, has_failed in outcomes if not has_failed]:
-            self.check_query(settings, f"{prefix} ({', '.join(valid_ids)}))")
-            self.check_query(settings, f"SELECT id, {expression} FROM facts WHERE id IN ({', '.join(valid_ids)})")
+            id_list = ", ".join(valid_ids)
+            self.check_query(settings, f"{prefix} ({id_list}))")
+            self.check_query(settings, f"SELECT id, {expression} FROM facts WHERE id IN ({id_list})")
+            self.check_query(settings, f"SELECT DISTINCT {expression} IS NULL FROM facts WHERE id IN ({id_list})")
         if depth == 1 and (failing_ids := [row_id for row_id, _, has_failed in outcomes if has_failed]):
             self.check_query(settings, f"{prefix} ({random.choice(failing_ids)}))", requires_error=True)
 

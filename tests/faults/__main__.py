@@ -1,6 +1,7 @@
 """Kills, pauses, cuts off and restarts nodes under load, and checks what clients saw against the promises."""
 
 import argparse
+import math
 import random
 import shutil
 import sys
@@ -9,7 +10,7 @@ import time
 from pathlib import Path
 
 from faults.history import History
-from faults.injector import KINDS, ROLES, Schedule
+from faults.injector import KINDS, ROLES, create_schedule
 from faults.recorder import record_history
 from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, run_schedule, summarize_history
 from harness import Cluster
@@ -25,6 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--roles", nargs="*", choices=ROLES, default=ROLES, help="to fail one at a time")
     parser.add_argument("--kinds", nargs="*", choices=KINDS, default=KINDS, help="to inject one at a time")
     parser.add_argument("--combinations", type=int, default=20, help="rounds of several random faults at once")
+    parser.add_argument("--time-limit", type=float, default=math.inf, help="seconds until the last round starts")
     external = parser.add_argument_group("recording on an empty, deployed cluster while you inject the faults")
     external.add_argument("--config", type=Path, help="the configuration file of the cluster")
     external.add_argument("--duration", type=int, default=120, help="seconds until the faults are repaired")
@@ -41,7 +43,7 @@ def record_deployed_cluster(arguments: argparse.Namespace, directory: Path) -> H
 
 def run_on_local_cluster(arguments: argparse.Namespace, directory: Path, log_node_count: int) -> History:
     with Cluster.create(directory, CLUSTER_SETTINGS, log_nodes=log_node_count, **CLUSTER_OPTIONS) as cluster:
-        return run_schedule(cluster, Schedule(arguments.seed, arguments.roles, arguments.kinds, arguments.combinations))
+        return run_schedule(cluster, create_schedule(arguments))
 
 
 def report_unraisable(report: "sys.UnraisableHookArgs") -> None:

@@ -1,5 +1,8 @@
 """Faults, their repairs, and the schedules that combine them."""
 
+import argparse
+import itertools
+import math
 import os
 import random
 import shutil
@@ -51,6 +54,13 @@ class Schedule:
     combination_count: int = 0
     # Whether everything is evicted every few seconds. If not, the page servers' layers accumulate.
     evicts_periodically: bool = True
+    # After this time, the only round that starts is the crash of every node.
+    time_limit_seconds: float = math.inf
+
+
+def create_schedule(arguments: argparse.Namespace) -> Schedule:
+    faults = arguments.roles, arguments.kinds, arguments.combinations
+    return Schedule(arguments.seed, *faults, time_limit_seconds=arguments.time_limit)
 
 
 class ServiceMonitor(Protocol):
@@ -104,8 +114,10 @@ class Injector:
         return Fault(kind, node_name, tuple(peer_names))
 
     def generate_rounds(self, schedule: Schedule) -> Iterator[list[Fault]]:
-        yield from self.generate_single_faults(schedule.roles, schedule.kinds)
-        yield from self.generate_combinations(schedule.combination_count)
+        deadline = time.monotonic() + schedule.time_limit_seconds
+        single_faults = self.generate_single_faults(schedule.roles, schedule.kinds)
+        rounds = itertools.chain(single_faults, self.generate_combinations(schedule.combination_count))
+        yield from itertools.takewhile(lambda _: time.monotonic() < deadline, rounds)
         if schedule.combination_count:
             yield self.list_total_crash()
 

@@ -4,6 +4,7 @@ import pytest
 
 from faults.injector import DISK_LOSSES, KINDS, PARTITIONS, Schedule
 from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, run_schedule, summarize_history
+from harness.bulk import disable_bulk_loads
 
 KIND_GROUPS = {"process": ["kill", "pause"], "network": list(PARTITIONS), "disk": DISK_LOSSES}
 
@@ -30,6 +31,8 @@ def test_page_server_faults_during_evictions_keep_the_promises(start_cluster, is
     disk_budget = "32MiB" if is_by_command else "4MiB"
     settings = {"pageserver.disk_budget": disk_budget, "settings.resident_tables": ["accounts", "transfers"]}
     cluster = start_cluster(CLUSTER_SETTINGS | settings, **CLUSTER_OPTIONS)
+    # The loads exceed a quarter of the smaller budget, and must reach the page servers as intents.
+    disable_bulk_loads(cluster)
     schedule = Schedule(
         seed=4, roles=["pageserver"], kinds=["kill", *DISK_LOSSES, "kill"], evicts_periodically=is_by_command
     )

@@ -286,10 +286,10 @@ class Cluster:
         )
 
     def connect_query_server(
-        self, database: str = "postgres", at_lsn: int | None = None, join_method: str = "hash"
+        self, database: str = "postgres", at_lsn: int | None = None, join_method: str = "hash", query_index: int = 0
     ) -> Any:
         """Returns an ADBC connection."""
-        address = self.get_node_config(self.get_node_names("query")[0])["address"]
+        address = self.get_node_config(self.get_node_names("query")[query_index])["address"]
         headers = {"database": database, "join-method": join_method} | (
             {} if at_lsn is None else {"at-lsn": str(at_lsn)}
         )

@@ -30,10 +30,14 @@ class Network:
 
     def set_blocked_links(self, links: Iterable[Link]) -> None:
         """Blocks exactly `links`, on existing and new connections, whichever side opened them."""
+        self.set_impaired_links(links, None)
+
+    def set_impaired_links(self, links: Iterable[Link], delay_seconds: float | None) -> None:
+        """Delays each chunk on exactly `links` by `delay_seconds`, or blocks them if that is None."""
         links = list(links)
         for name, proxy in self.proxies.items():
-            flows = [(self.ports[receiver], "request") for sender, receiver in links if sender == name]
-            flows += [(self.ports[sender], "reply") for sender, receiver in links if receiver == name]
+            flows = [(self.ports[receiver], "request", delay_seconds) for sender, receiver in links if sender == name]
+            flows += [(self.ports[sender], "reply", delay_seconds) for sender, receiver in links if receiver == name]
             assert proxy.stdin is not None and proxy.stdout is not None
             print(json.dumps(flows), file=proxy.stdin, flush=True)
             if not proxy.stdout.readline():

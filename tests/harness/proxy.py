@@ -1,8 +1,8 @@
 """A TCP proxy that can hold either direction. Usage: proxy.py LISTEN_HOST OWN_PORT HOSTS_BY_NODE PORT...
 
-It forwards LISTEN_HOST:PORT to 127.0.0.1:PORT. Each line on standard input is a JSON list of the held flows, as
-[port, "request" or "reply"], and is acknowledged with one line. Held bytes and a held close arrive when the hold
-ends, as TCP's retransmissions do after a partition.
+It forwards LISTEN_HOST:PORT to 127.0.0.1:PORT. Each line on standard input is a JSON list of the impaired flows, as
+[port, "request" or "reply", delay_seconds], and is acknowledged with one line. A null delay holds the flow. Held bytes
+and a held close arrive when the hold ends, as TCP's retransmissions do after a partition.
 
 Compute nodes reach each other at one registered address, LISTEN_HOST:OWN_PORT. Such a connection is passed to the
 proxy of its sender, whose host is in the JSON object HOSTS_BY_NODE.
@@ -17,13 +17,22 @@ from contextlib import suppress
 from functools import partial
 
 CHUNK_BYTES = 1 << 18
-# Set while the flow is open.
-Gates = dict[tuple[int, str], asyncio.Event]
 
 
-async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, gate: asyncio.Event) -> None:
+class Gate(asyncio.Event):
+    """Set while the flow is open."""
+
+    delay_seconds: float | None = None
+
+
+Gates = dict[tuple[int, str], Gate]
+
+
+async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, gate: Gate) -> None:
     with suppress(OSError):
         while data := await reader.read(CHUNK_BYTES):
+            if gate.delay_seconds:
+                await asyncio.sleep(gate.delay_seconds)
             await gate.wait()
             writer.write(data)
             await writer.drain()
@@ -54,7 +63,7 @@ async def route_peer_connection(
     # A cancel request and a request for TLS name no sender, and are never held.
     match = re.search(rb"\0application_name\0([^\0]+)", message)
     host = hosts[match[1].decode()] if match else "127.0.0.1"
-    open_gate = asyncio.Event()
+    open_gate = Gate()
     open_gate.set()
     await relay_connection(reader, writer, (host, port), open_gate, open_gate, message)
 
@@ -63,8 +72,8 @@ async def relay_connection(
     reader: asyncio.StreamReader,
     writer: asyncio.StreamWriter,
     target_address: tuple[str, int],
-    request_gate: asyncio.Event,
-    reply_gate: asyncio.Event,
+    request_gate: Gate,
+    reply_gate: Gate,
     received_bytes: bytes = b"",
 ) -> None:
     try:
@@ -80,15 +89,16 @@ async def relay_connection(
 
 async def run_proxy(host: str, own_port: int, hosts: dict[str, str], ports: list[int]) -> None:
     await asyncio.start_server(partial(route_peer_connection, hosts, own_port), host, own_port, limit=CHUNK_BYTES)
-    gates = {(port, direction): asyncio.Event() for port in ports for direction in ("request", "reply")}
+    gates = {(port, direction): Gate() for port in ports for direction in ("request", "reply")}
     for port in ports:
         await asyncio.start_server(
             partial(forward_connection, gates, port), host, port, limit=CHUNK_BYTES, backlog=4096
         )
     while line := await asyncio.to_thread(sys.stdin.readline):
-        held_flows = {tuple(flow) for flow in json.loads(line)}
+        delays = {(port, direction): delay_seconds for port, direction, delay_seconds in json.loads(line)}
         for flow, gate in gates.items():
-            gate.clear() if flow in held_flows else gate.set()
+            gate.delay_seconds = delays.get(flow, 0)
+            gate.clear() if gate.delay_seconds is None else gate.set()
         print(flush=True)
 
 

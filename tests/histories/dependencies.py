@@ -25,7 +25,7 @@ class Dependency(NamedTuple):
     # An `int` is an instant of real time.
     source: Event | int
     target: Event | int
-    # `ww`, `wr` and `rw` as in Adya's thesis, `program order` or `real time`.
+    # `ww`, `wr` and `rw` as in the thesis "Weak Consistency", `program order` or `real time`.
     kind: str
     key: Key | None = None
 

@@ -1,6 +1,7 @@
 """CREATE INDEX CONCURRENTLY runs as a job: parallel, resumable, and exact beside writers."""
 
 import random
+import re
 import threading
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -168,6 +169,30 @@ def test_superseded_build_does_not_invalidate_the_index(cluster: Cluster) -> Non
         cluster.query("CREATE TABLE unrelated (id int)", compute_index=1)
         connection.execute("INSERT INTO orders (id) VALUES (0)")
         connection.execute("COMMIT")
+    check_indexes(cluster)
+
+
+def test_file_check_includes_concurrently_built_indexes(cluster: Cluster) -> None:
+    def count_checked_indexes() -> int:
+        cluster.tier()
+        return int(re.findall(r"(\d+) indexes", cluster.run_command("verify", "--bucket-only"))[0])
+
+    initial_count = count_checked_indexes()
+    cluster.query("CREATE INDEX CONCURRENTLY by_customer ON orders (customer_id)")
+    cluster.query("CREATE INDEX CONCURRENTLY ON orders (reference) WHERE customer_id = 1")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        cluster.query("CREATE UNIQUE INDEX CONCURRENTLY ON orders (refunded)")
+    assert count_checked_indexes() == initial_count + 2
+    cluster.query("REINDEX INDEX CONCURRENTLY by_customer")
+    assert count_checked_indexes() == initial_count + 2
+
+
+def test_build_indexes_rows_that_commit_as_files(cluster: Cluster) -> None:
+    with pause_build(cluster, f"CREATE INDEX CONCURRENTLY ON orders (customer_id) {PAUSE}") as build:
+        transfer_count = count_file_transfers(cluster)
+        cluster.query(f"INSERT INTO orders SELECT -id, -id, 1 FROM generate_series(1, {2 * ROW_COUNT}) AS id")
+        assert count_file_transfers(cluster) > transfer_count
+    build.result()
     check_indexes(cluster)
 
 

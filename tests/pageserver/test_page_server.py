@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until
+from harness.bulk import disable_bulk_loads
 from harness.live_files import get_directory_size
 from harness.workload import LoadOptions, PgbenchRun, check_invariants, load_history
 
@@ -76,6 +77,7 @@ def test_eviction_keeps_the_disk_budget(start_replica_pair):
 
 def test_transaction_larger_than_the_disk_budget_commits(start_replica_pair):
     cluster = start_replica_pair(FAST_FOLDS | {"pageserver.disk_budget": "16MiB"})
+    disable_bulk_loads(cluster)
     create_items(cluster)
     insert_items(cluster, range(100_000))
 
@@ -86,6 +88,7 @@ def test_transaction_larger_than_the_disk_budget_commits(start_replica_pair):
 
 def test_owner_with_stalled_replay_loses_its_locks(start_replica_pair):
     cluster = start_replica_pair(FAST_FOLDS | {"pageserver-0.disk_budget": "16MiB"})
+    disable_bulk_loads(cluster)
     create_items(cluster)
     cluster.pause_node("transcoder-0")
     # pageserver-0 cannot store these rows, so its replay waits for the transcoder while its heartbeats continue.

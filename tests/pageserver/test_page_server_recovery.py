@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, CommandError, reserve_ports, wait_until
+from harness.bulk import disable_bulk_loads
 from harness.network import create_network
 
 SETTINGS = {"settings.fold_interval_ms": 200, "settings.max_resident_table_rows": 0}
@@ -240,6 +241,7 @@ def test_no_layer_is_copied_from_a_replica_of_an_earlier_timeline(start_cluster,
 def test_declared_table_is_never_cold_when_evictions_begin(start_cluster):
     settings = {"pageserver.disk_budget": "16MiB", "settings.resident_tables": ["prices"]}
     cluster = start_cluster(SETTINGS | settings, computes=1, page_servers=2)
+    disable_bulk_loads(cluster)
     cluster.query("CREATE TABLE prices (id integer PRIMARY KEY); INSERT INTO prices SELECT generate_series(1, 1000)")
     cluster.tier()
     wait_until(lambda: sum_metric(cluster, "resident_tables") == 2, "the declaration to take effect")

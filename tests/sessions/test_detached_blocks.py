@@ -9,6 +9,7 @@ from harness import Cluster, wait_until, wire
 from harness.sessions import Session, get_summary, open_sessions
 from harness.wire import WireClient, build_bind, build_execute, build_message, build_parse, build_query
 
+DEFERRED_BEGINS = "waterline_compute_deferred_begins_total"
 DETACHED_BATCHES = "waterline_compute_detached_batches_total"
 SYNC = build_message(b"S")
 SCHEMA = """
@@ -32,9 +33,10 @@ def sessions(shared_cluster: Cluster) -> Iterator[list[Session]]:
 
 def run_and_observe(session: Session, sql: str) -> tuple[str, bool]:
     """Returns the summary of the result, and whether the block has left its backend."""
-    old_count = session.cluster.get_metrics("compute-0").get(DETACHED_BATCHES, 0)
+    old_metrics = session.cluster.get_metrics("compute-0")
     summary = session.run(sql)
-    return summary, session.cluster.get_metrics("compute-0").get(DETACHED_BATCHES, 0) > old_count
+    metrics = session.cluster.get_metrics("compute-0")
+    return summary, any(metrics.get(name, 0) > old_metrics.get(name, 0) for name in (DETACHED_BATCHES, DEFERRED_BEGINS))
 
 
 def run_detached(session: Session, *statements: str) -> str:

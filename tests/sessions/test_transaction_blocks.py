@@ -91,15 +91,22 @@ def open_block(stack: ExitStack, url: str, setup: str = "") -> WireClient:
 def generate_batches(generator: random.Random):
     """Yields the client index and the bytes of each batch. Clients have separate keys, so none waits."""
     begins = [build_query("BEGIN"), build_query("start transaction"), build_query("BEGIN READ ONLY")]
-    begins += [build_unnamed_call("BEGIN") + SYNC, build_bind("begin") + build_execute() + SYNC]
+    begin_calls = [build_unnamed_call("BEGIN"), build_bind("begin") + build_execute()]
+    begin_calls.append(build_parse("", "BEGIN ISOLATION LEVEL READ COMMITTED") + build_bind("") + build_execute())
+    begins += [call + SYNC for call in begin_calls]
 
     def generate_block(index):
-        yield generator.choice(begins)
+        # JDBC sends BEGIN in the batch of the first statement.
+        prefix = generator.choice(begin_calls) if generator.random() < 0.4 else b""
+        if not prefix:
+            yield generator.choice(begins)
         for _ in range(generator.randrange(4)):
             texts = [generator.choice(STATEMENTS) for _ in range(2)]
             first, second = (text.format(*(10 * index + generator.randrange(6) for _ in "ab")) for text in texts)
             call = build_unnamed_call(first)
-            yield generator.choice([build_query(first), call + SYNC, call + build_unnamed_call(second) + SYNC])
+            batches = [call + SYNC, call + build_unnamed_call(second) + SYNC]
+            yield prefix + generator.choice(batches if prefix else [build_query(first), *batches])
+            prefix = b""
         yield build_query(generator.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
         if generator.random() < 0.05:
             yield build_message(b"C", b"Sbegin\0") + build_parse("begin", generator.choice(["BEGIN", "SELECT"])) + SYNC
@@ -125,6 +132,45 @@ def test_interleaved_blocks_give_the_same_messages(shared_cluster: Cluster, serv
     metrics = shared_cluster.get_metrics("compute-0")
     names = DEFERRED_BEGINS, DETACHED_BATCHES if can_detach else DEFERRED_CHECKS
     assert all(metrics[name] - old_metrics.get(name, 0) > 10 for name in names)
+
+
+@pytest.mark.parametrize(
+    "messages",
+    [
+        build_unnamed_call("SELECT repeat('x', 1000) FROM generate_series(1, 2000)"),
+        build_unnamed_call("SELECT 1 / 0") + build_unnamed_call("SELECT 1"),
+        build_unnamed_call("INSERT INTO items VALUES (1, 1)") + build_unnamed_call("COMMIT"),
+        build_unnamed_call("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"),
+        build_bind("") + build_execute(),
+        build_parse("", "SELEC"),
+    ],
+    ids=["long_output", "error", "commit", "isolation_level", "second_begin", "syntax_error"],
+)
+def test_gateway_answers_the_begin_of_a_longer_batch(shared_cluster: Cluster, server_urls, messages: bytes):
+    def run_on_server(url):
+        with WireClient(url) as client:
+            client.log_in()
+            run_query(client, "SELECT")
+            replies = summarize_messages(client.exchange_messages(build_unnamed_call("BEGIN") + messages + SYNC))
+            return [replies, *(run_query(client, sql) for sql in ("SHOW transaction_isolation", "TABLE items"))]
+
+    old_count = shared_cluster.get_metrics("compute-0").get(DEFERRED_BEGINS, 0)
+    assert run_on_server(server_urls[1]) == run_on_server(server_urls[0])
+    assert shared_cluster.get_metrics("compute-0")[DEFERRED_BEGINS] == old_count + 1
+
+
+def test_statement_that_is_prepared_again_reads_the_time_again(server_urls):
+    with WireClient(server_urls[1]) as client:
+        client.log_in()
+        run_query(client, "SET waterline.enable_detached_blocks = off")
+        times = set()
+        for _ in range(5):
+            run_query(client, "BEGIN")
+            client.exchange_messages(build_parse("now", "SELECT 'now'::timestamptz") + SYNC)
+            times.add(dict(client.exchange_messages(build_bind("now") + build_execute() + SYNC))[b"D"])
+            client.exchange_messages(build_message(b"C", b"Snow\0") + SYNC)
+            run_query(client, "COMMIT")
+        assert len(times) == 5
 
 
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK", "cancel", "timeout"])

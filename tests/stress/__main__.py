@@ -1,6 +1,7 @@
 """Records an order workload at a high rate while nodes fail, and checks the record against the promises."""
 
 import argparse
+import math
 import os
 import random
 import shutil
@@ -8,7 +9,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from faults.injector import KINDS, ROLES, Schedule
+from faults.injector import KINDS, ROLES, create_schedule
 from faults.runner import CLUSTER_OPTIONS
 from harness import Cluster, wait_until
 from harness.command import run_main
@@ -48,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--roles", nargs="*", choices=ROLES, default=ROLES[:3], help="to fail one at a time")
     local.add_argument("--kinds", nargs="*", choices=KINDS, default=KINDS, help="to inject one at a time")
     local.add_argument("--combinations", type=int, default=10, help="rounds of several random faults at once")
+    local.add_argument("--time-limit", type=float, default=math.inf, help="seconds until the last round starts")
     record.add_argument("--machine", type=int, required=True, help="a number from 0, different on each machine")
     record.add_argument("--duration", type=int, default=120, help="seconds; repair every fault before they end")
     record.add_argument("--readers", nargs="*", choices=READERS, default=READERS, help="of whole snapshots")
@@ -66,7 +68,7 @@ def create_load(arguments: argparse.Namespace) -> Load:
 
 def run_local(arguments: argparse.Namespace, directory: Path) -> None:
     print(f"Seed {arguments.seed}", flush=True)
-    schedule = Schedule(arguments.seed, arguments.roles, arguments.kinds, arguments.combinations)
+    schedule = create_schedule(arguments)
     with Cluster.create(directory, STRESS_SETTINGS, log_nodes=arguments.log_nodes, **CLUSTER_OPTIONS) as cluster:
         records = record_under_faults(
             cluster, schedule, create_load(arguments), arguments.orders, directory / "records"

@@ -12,7 +12,13 @@ from psycopg import pq
 from harness.cluster import KEEPALIVES
 
 CONNECT_TIMEOUT_SECONDS = 10
+LOGIN_FAILURE = "08001"
 CONNECTION_FAILURE = "08006"
+
+
+def get_error_code(error: psycopg.Error) -> str:
+    """libpq gives no SQLSTATE for a failed login or a lost connection. Only the former's error has a `pgconn`."""
+    return error.sqlstate or (CONNECTION_FAILURE if error.pgconn is None else LOGIN_FAILURE)
 
 
 class StatementError(Exception):

@@ -9,6 +9,7 @@ import psycopg
 
 from harness import Cluster
 from harness.engines import Row
+from stress.connection import get_error_code
 from stress.records import Machine, RecordWriter
 
 
@@ -32,7 +33,7 @@ class DefinitionClient:
                 self.connections[compute_index] = self.cluster.connect_postgres(compute_index)
             return self.connections[compute_index].execute(sql, prepare=sql.startswith("SELECT"))
         except psycopg.Error as error:
-            self.writer.add_error("ddl", error.sqlstate or "08006", str(error), compute_index, previous_start_time)
+            self.writer.add_error("ddl", get_error_code(error), str(error), compute_index, previous_start_time)
             return None
 
     def change_definition(self, version: int) -> None:

@@ -13,6 +13,7 @@ import psycopg
 from faults.duckdb_process import DuckDbProcess
 from harness import Cluster, Engine
 from harness.engines import UNEXPECTED_ERROR_PATTERN, Row
+from stress.connection import get_error_code
 from stress.records import Machine, RecordWriter
 
 READERS = ("postgres", "query-server", "position", "catalog", "old-attachment", "transaction")
@@ -144,9 +145,7 @@ class SnapshotReader:
                 case _:
                     self.read_catalog()
         except psycopg.Error as error:
-            self.writer.add_error(
-                "postgres", error.sqlstate or "08006", str(error), self.compute_index, self.start_time
-            )
+            self.writer.add_error("postgres", get_error_code(error), str(error), self.compute_index, self.start_time)
         except (duckdb.Error, adbc_driver_manager.Error, OSError) as error:
             code = "unexpected" if re.search(UNEXPECTED_ERROR_PATTERN, str(error)) else type(error).__name__
             self.writer.add_error("analytics", code, str(error), None, self.start_time)

@@ -18,6 +18,7 @@ import psycopg
 import pytest
 
 from harness import Cluster
+from harness.bulk import disable_bulk_loads
 from harness.engines import ENGINES
 from harness.history import list_files
 from harness.polling import wait_until
@@ -379,6 +380,7 @@ def test_counts_level_off_under_steady_load(start_cluster, is_full_size, evictio
     if eviction == "by_budget":
         budgets["pageserver.disk_budget"] = "64MiB" if is_full_size else "16MiB"
     cluster = start_cluster({"settings.fold_interval_ms": 200, **retention, **budgets})
+    disable_bulk_loads(cluster)
     load_history(cluster, order_count)
     samples = []
     old_get_count, old_fold_count = sample_background_gets(cluster)

@@ -5,7 +5,7 @@ mod tools;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Parser};
 use xshell::{Cmd, Shell, cmd};
 
@@ -41,6 +41,8 @@ enum Command {
     BenchSuites(Forwarded),
     /// Connect thousands of clients under load; see `cargo xtask bench-logins --help`
     BenchLogins(Forwarded),
+    /// Hold one rate for an hour, and record memory, disk and latency; see `cargo xtask bench-soak --help`
+    BenchSoak(Forwarded),
     /// Move the workload in from stock PostgreSQL; see `cargo xtask bench-migration --help`
     BenchMigration(Forwarded),
     /// Time the five reports through psql and in DuckDB; see `cargo xtask bench-reports --help`
@@ -61,6 +63,8 @@ enum Command {
     AnalyticsTest(Forwarded),
     /// Check the promises on the order workload at a high rate; see `cargo xtask stress-test --help`
     StressTest(Forwarded),
+    /// Check every promise under faults in under ten minutes; see `cargo xtask promise-check --help`
+    PromiseCheck(Forwarded),
     /// Install a release build that needs no checkout
     Install {
         #[arg(long, value_name = "DIR")]
@@ -123,6 +127,7 @@ fn main() -> Result<()> {
         Command::BenchLogins(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.logins", &forwarded.arguments)
         }
+        Command::BenchSoak(forwarded) => run_python_module(shell, Profile::Release, "bench.soak", &forwarded.arguments),
         Command::BenchMigration(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.migration", &forwarded.arguments)
         }
@@ -143,6 +148,7 @@ fn main() -> Result<()> {
         Command::ProgramTest(forwarded) => run_python_module(shell, Profile::Dev, "programs", &forwarded.arguments),
         Command::AnalyticsTest(forwarded) => run_python_module(shell, Profile::Dev, "analytics", &forwarded.arguments),
         Command::StressTest(forwarded) => run_python_module(shell, Profile::Dev, "stress", &forwarded.arguments),
+        Command::PromiseCheck(forwarded) => run_python_module(shell, Profile::Dev, "promises", &forwarded.arguments),
         Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),
         Command::Archive { prefix } => install::write_archive(shell, &std::path::absolute(prefix)?),
         Command::Audit { advisories } => audit_dependencies(shell, advisories),
@@ -248,6 +254,20 @@ fn run_tests(shell: &Shell, pytest_arguments: &[String]) -> Result<()> {
         build_targets(shell, Profile::Dev, &["--lib", "--bins", "--tests", "--examples"])?;
         installer.join().expect("the installer thread does not panic")
     })?;
-    create_cargo_command(shell).args(["test", "--workspace"]).run()?;
-    run_python_module(shell, Profile::Dev, "pytest", &["--numprocesses=auto", "--dist=worksteal"].map(String::from))
+    // The cluster tests mostly wait, so the Rust tests run beside them.
+    std::thread::scope(|scope| {
+        let rust_shell = shell.clone();
+        let rust_tests = scope.spawn(move || run_rust_tests(&rust_shell));
+        let arguments = ["--numprocesses=auto", "--dist=worksteal"].map(String::from);
+        let pytest_result = run_python_module(shell, Profile::Dev, "pytest", &arguments);
+        rust_tests.join().expect("the thread of the Rust tests does not panic").and(pytest_result)
+    })
+}
+
+/// Prints the output in one piece, so that it does not interleave with pytest's.
+fn run_rust_tests(shell: &Shell) -> Result<()> {
+    let output = create_cargo_command(shell).args(["test", "--workspace"]).ignore_status().output()?;
+    println!("\n{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
+    ensure!(output.status.success(), "`cargo test --workspace` failed with {}", output.status);
+    Ok(())
 }

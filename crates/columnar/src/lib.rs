@@ -17,7 +17,7 @@ mod store;
 mod table_files;
 mod write;
 
-pub use bucket::{convert_store_error, create_client_options, get_root_uri, open_object_store};
+pub use bucket::{ServerCopier, convert_store_error, create_client_options, get_root_uri, open_object_store};
 pub use decoder_panics::is_catching_decoder_panic;
 pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, IcebergColumn,

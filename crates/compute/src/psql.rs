@@ -4,7 +4,6 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 use waterline_protocol::config::split_address;
@@ -13,10 +12,10 @@ use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use crate::postgres::{Installation, derive_peer_password};
 
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
-const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c event_triggers=off -c client_min_messages=error \
+pub const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c event_triggers=off -c client_min_messages=error \
     -c client_encoding=UTF8 -c statement_timeout=0 -c transaction_timeout=0 -c idle_session_timeout=0 -c lock_timeout=60s \
     -c default_transaction_isolation=read\\ committed";
-/// The SQLSTATE classes of errors that say nothing about an index.
+/// The SQLSTATE classes of errors that say nothing about the statement.
 const TRANSIENT_ERROR_CLASSES: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,52 +25,33 @@ pub struct PsqlClient<'a> {
     pub node: &'a NodeConfig,
 }
 
-async fn write_unnamed_file(content: &[u8]) -> Result<std::fs::File> {
-    let write_file = async {
-        let mut file = tokio::fs::File::from_std(tempfile::tempfile()?);
-        file.write_all(content).await?;
-        file.flush().await?;
-        file.rewind().await?;
-        anyhow::Ok(file.into_std().await)
-    };
-    write_file.await.with_context(|| format!("cannot write {} bytes to a file in TMPDIR", content.len()))
+pub fn is_transient_sqlstate(sqlstate: &str) -> bool {
+    TRANSIENT_ERROR_CLASSES.iter().any(|class| sqlstate.starts_with(class))
 }
 
 impl PsqlClient<'_> {
     /// Returns the output of `query`, or the error that the server reported for it, which starts with its SQLSTATE.
     pub async fn run_query(&self, database: &str, query: &str) -> Result<Result<String, String>> {
-        let result = self.run_commands(database, &[query], &[]).await?;
-        Ok(result.map_err(|report| report.lines().next().unwrap_or_default().to_owned()))
+        self.probe_during(database, self.run_psql(database, query)).await
     }
 
-    /// Like `run_query`, for the commands of one session with the standard input `input`. An error has all its lines.
-    /// A command can take any time, so other connections probe whether the node still responds.
-    pub async fn run_commands(
-        &self,
-        database: &str,
-        commands: &[impl AsRef<str>],
-        input: &[u8],
-    ) -> Result<Result<String, String>> {
+    /// `work` can take any time, so other connections probe whether the node still responds.
+    pub async fn probe_during<T>(&self, database: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
         let wait_for_response = async || {
             sleep(PROBE_INTERVAL).await;
-            while self.run_psql(database, &["SELECT"], &[]).await.is_err() {
+            while self.run_psql(database, "SELECT").await.is_err() {
                 sleep(PROBE_INTERVAL).await;
             }
         };
         tokio::select! {
-            result = self.run_psql(database, commands, input) => result,
+            result = work => result,
             () = async { while timeout(PROBE_TIMEOUT, wait_for_response()).await.is_ok() {} } => {
                 bail!("{} has not responded for {PROBE_TIMEOUT:?}", self.node.name)
             }
         }
     }
 
-    async fn run_psql(
-        &self,
-        database: &str,
-        commands: &[impl AsRef<str>],
-        input: &[u8],
-    ) -> Result<Result<String, String>> {
+    async fn run_psql(&self, database: &str, query: &str) -> Result<Result<String, String>> {
         let (host, port) = split_address(&self.node.address).context("a compute node's address is not host:port")?;
         let mut psql = Command::new(Installation::find()?.get_program("psql"));
         psql.args([
@@ -83,7 +63,7 @@ impl PsqlClient<'_> {
             "--set=VERBOSITY=verbose",
             "--set=ON_ERROR_STOP=on",
         ]);
-        psql.args(commands.iter().flat_map(|command| ["--command", command.as_ref()]));
+        psql.args(["--command", query]);
         psql.kill_on_drop(true).env_clear().envs([
             ("PGHOST", host),
             ("PGPORT", &port.to_string()),
@@ -103,16 +83,12 @@ impl PsqlClient<'_> {
             std::fs::write(path, crate::trusted_certificates::read_trusted_certificates(&tls.ca_certificate)?)?;
             psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", path);
         }
-        // psql outlives a killed parent. It would take the end of a pipe for the end of a COPY, and commit a part of `input`.
-        let stdin = if input.is_empty() { Stdio::null() } else { write_unnamed_file(input).await?.into() };
-        let output = psql.stdin(stdin).output().await.context("cannot run psql")?;
+        let output = psql.stdin(Stdio::null()).output().await.context("cannot run psql")?;
         let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         let error = stderr.lines().next().unwrap_or_default();
-        match stderr.strip_prefix("ERROR:  ") {
+        match error.strip_prefix("ERROR:  ") {
             _ if output.status.success() => Ok(Ok(stdout.trim_end().to_owned())),
-            Some(error) if !TRANSIENT_ERROR_CLASSES.iter().any(|class| error.starts_with(class)) => {
-                Ok(Err(error.to_owned()))
-            }
+            Some(error) if !is_transient_sqlstate(error) => Ok(Err(error.to_owned())),
             _ => bail!("{}: {error}", self.node.name),
         }
     }

@@ -75,6 +75,18 @@ impl Doorbell<'_> {
         Ok(())
     }
 
+    /// Wakes the event loop if a client below `client_count` is marked, or has died during a ring.
+    pub fn wake_if_marked(mut self, client_count: usize) -> Result<()> {
+        if self.get_bitmap(client_count).iter().any(|word| word.load(Ordering::SeqCst) != 0) {
+            self.event.write_all(&1u64.to_ne_bytes())?;
+        }
+        Ok(())
+    }
+
+    fn get_bitmap(&self, client_count: usize) -> &[AtomicU64] {
+        &self.words[BITMAP_INDEX..][..client_count.div_ceil(CLIENTS_PER_WORD)]
+    }
+
     /// While it is set, no ring writes the event. `take_rings` must follow its removal.
     pub fn set_polling(self, is_polling: bool) {
         self.words[IS_SIGNALED_INDEX].store(is_polling.into(), Ordering::SeqCst);
@@ -82,8 +94,7 @@ impl Doorbell<'_> {
 
     /// Calls `visit` with the index of each client below `client_count` that has rung since the last call.
     pub fn take_rings(self, client_count: usize, mut visit: impl FnMut(usize)) {
-        let words = &self.words[BITMAP_INDEX..][..client_count.div_ceil(CLIENTS_PER_WORD)];
-        for (word_index, word) in words.iter().enumerate() {
+        for (word_index, word) in self.get_bitmap(client_count).iter().enumerate() {
             let mut bits = if word.load(Ordering::SeqCst) == 0 { 0 } else { word.swap(0, Ordering::SeqCst) };
             while bits != 0 {
                 visit(word_index * CLIENTS_PER_WORD + bits.trailing_zeros() as usize);

@@ -99,6 +99,27 @@ async fn a_request_writes_only_the_manifests_that_changed() {
 }
 
 #[tokio::test]
+async fn snapshot_id_follows_the_files_at_one_watermark() {
+    let (mut manifest, mut random) = (Manifest::default(), StdRng::seed_from_u64(1));
+    let columns = (0..COLUMN_COUNT).map(|index| Column::new(format!("c{index}"), ColumnType::Int64)).collect();
+    let descriptor = TableDescriptor { id: TABLE, columns, ..Default::default() };
+    Arc::make_mut(&mut manifest.control).tables.insert(TABLE, Arc::new(descriptor));
+    let get_snapshot_id = async |manifest: &Manifest| {
+        let publisher = Publisher::new(Arc::new(InMemory::new()), "s3://bucket".to_owned(), MAX_SCAN_DURATION);
+        let source = TableSource::new(manifest, TABLE, ClientLibrary::Other, &Default::default()).unwrap();
+        let table = publisher.publish_table(&source, manifest.number).await.unwrap();
+        table.metadata["current-snapshot-id"].as_i64().unwrap()
+    };
+    add_file(&mut manifest, &mut random);
+    let (first_id, watermark) = (get_snapshot_id(&manifest).await, manifest.watermark);
+    manifest.number += 1;
+    assert_eq!(get_snapshot_id(&manifest).await, first_id);
+    add_file(&mut manifest, &mut random);
+    manifest.watermark = watermark;
+    assert_ne!(get_snapshot_id(&manifest).await, first_id);
+}
+
+#[tokio::test]
 async fn collection_keeps_the_objects_of_other_applications() {
     const UUID: &str = "f79c3e09-677c-4bbd-a479-3f349cb785e7";
     let store = Arc::new(InMemory::new());

@@ -8,6 +8,7 @@ pub mod spool;
 mod statements;
 pub mod table;
 pub mod target;
+pub mod tls;
 
 /// The SQLSTATE classes of errors that a retry can overcome.
 const TRANSIENT_ERROR_CLASSES: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];

@@ -4,16 +4,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::SslMode;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Config, Row};
-use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::SESSION_OPTIONS;
+use crate::tls::create_tls_connector;
 
 const TARGET_OPTIONS: &str = "-c session_replication_role=replica -c event_triggers=off -c transaction_timeout=0 -c waterline.enable_speculation=off";
 /// Objects that a dump gives no owner, such as extensions, then belong to the bootstrap superuser.
@@ -41,13 +39,8 @@ impl TargetDatabase {
     }
 
     async fn connect_to_node(&self, node_index: usize) -> Result<Connection> {
-        let ((host, port), mut roots) = (&self.addresses[node_index], rustls::RootCertStore::empty());
-        for certificate in CertificateDer::pem_slice_iter(self.trusted_certificates.as_deref().unwrap_or_default()) {
-            roots.add(certificate?)?;
-        }
-        let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-        let builder = builder.with_safe_default_protocol_versions()?;
-        let tls = MakeRustlsConnect::new(builder.with_root_certificates(roots).with_no_client_auth());
+        let ((host, port), tls) =
+            (&self.addresses[node_index], create_tls_connector(self.trusted_certificates.as_deref())?);
         let mut config = Config::new();
         config.host(host).port(*port).dbname(&self.name).user(&self.user).password(&self.password);
         config.options(format!("{SESSION_OPTIONS} {TARGET_OPTIONS}")).application_name("waterline migrate");

@@ -43,6 +43,21 @@ impl S3 for Operations {
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(version.to_etag()), ..Default::default() }))
     }
 
+    /// Only the read-write key may copy, so the source is not checked, like that key's other reads.
+    async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
+        let CopyObjectInput { bucket, key, copy_source, .. } = request.input;
+        let source_key = match copy_source {
+            CopySource::Bucket { bucket: source_bucket, key, version_id: None } if *source_bucket == bucket => key,
+            _ => return Err(s3_error!(NoSuchBucket, "the copy source must be a current object of this bucket")),
+        };
+        let (object, source) = self.storage.open_reader(&source_key, false)?;
+        let body = send_range(object, 0..source.size_bytes).map_err(convert_io_error)?;
+        let (staged, storage) = (receive_body(&self.storage, &key, Some(body)).await?, self.storage.clone());
+        let version = run_blocking(move || storage.commit_object(&key, staged, &WriteCondition::default())).await?;
+        let result = CopyObjectResult { e_tag: Some(version.to_etag()), ..Default::default() };
+        Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
+    }
+
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         let input = request.input;
         let is_checked = request.credentials.is_none_or(|credentials| credentials.access_key != self.read_write_key_id);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::StreamExt;
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, HeaderMap};
 use hyper::server::conn::http1;
 use hyper::{Method, StatusCode};
@@ -30,6 +31,8 @@ use crate::storage::Storage;
 const MAX_CONTROL_BODY_BYTES: usize = 1 << 20;
 const MAX_LATE_BODY_BYTES: usize = 256 << 20;
 const OUTAGE_REPLY: &str = "<Error><Code>ServiceUnavailable</Code><Message>injected outage</Message></Error>";
+const SLOW_DOWN_REPLY: &str = "<Error><Code>SlowDown</Code><Message>injected rate limit</Message></Error>";
+const TIMEOUT_REPLY: &str = "<Error><Code>RequestTimeout</Code><Message>injected body timeout</Message></Error>";
 
 #[derive(Default, Serialize)]
 struct MethodStatistics {
@@ -121,6 +124,12 @@ impl Server {
         match fault {
             None => return self.execute_request(request).await,
             Some((FaultAction::Fail, _)) => return Ok(build_reply(StatusCode::SERVICE_UNAVAILABLE, OUTAGE_REPLY)),
+            Some((FaultAction::SlowDown, _)) => {
+                return Ok(refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, SLOW_DOWN_REPLY).await);
+            }
+            Some((FaultAction::RequestTimeout, _)) => {
+                return Ok(refuse_request(request, StatusCode::BAD_REQUEST, TIMEOUT_REPLY).await);
+            }
             Some((FaultAction::DelayReply, delay)) => {
                 let response = self.execute_request(request).await;
                 sleep(delay).await;
@@ -188,6 +197,12 @@ impl Server {
             Err(error) => build_reply(StatusCode::BAD_REQUEST, error.to_string()),
         }
     }
+}
+
+/// Reads the body first, so that the client gets the reply and not a reset connection.
+async fn refuse_request(request: HttpRequest, status: StatusCode, reply: &str) -> HttpResponse {
+    request.into_body().count().await;
+    build_reply(status, reply)
 }
 
 fn get_content_length(headers: &HeaderMap) -> u64 {

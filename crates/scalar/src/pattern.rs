@@ -66,11 +66,13 @@ fn escape_character(character: char) -> String {
     regex::escape(character.encode_utf8(&mut [0; 4]))
 }
 
+/// A `%` at either end only removes that anchor, so that the `regex` crate can search for the literal next to it.
 pub fn translate_like(pattern: &str) -> Result<String> {
-    let mut output = String::from("^");
-    let mut characters = pattern.chars();
+    let mut output = String::from(if pattern.starts_with('%') { "" } else { "^" });
+    let mut characters = pattern.trim_start_matches('%').chars();
     while let Some(character) = characters.next() {
         match character {
+            '%' if characters.clone().all(|next| next == '%') => return Ok(output),
             '%' => output.push_str(".*"),
             '_' => output.push('.'),
             '\\' => match characters.next() {

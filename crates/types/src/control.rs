@@ -513,6 +513,8 @@ impl ControlState {
                 CatalogChange::UnlinkPartition(table) => self.edit_table(*table, |table| table.parent = None),
                 CatalogChange::InvalidateIndex(table) => self.set_coverage(*table, IndexCoverage::Invalid),
                 CatalogChange::EndIndexMaintenance(table) => self.set_coverage(*table, IndexCoverage::Unmaintained),
+                CatalogChange::ValidateIndex { index, is_partial } => self
+                    .set_coverage(*index, if *is_partial { IndexCoverage::Partial } else { IndexCoverage::Complete }),
                 CatalogChange::InvalidateCatalogs { exempt_clients } => {
                     let sessions =
                         self.sessions.values_mut().filter(|each| !exempt_clients.contains(&each.client_name));

@@ -43,7 +43,8 @@ pub enum JobChange {
     /// Makes the files of `source` visible. They hold only inserts, and the transaction's locks must cover their keys.
     /// `tables` must include the table of each file, and be among those of the commit.
     Attach { source: FileSource, tables: Vec<TableId> },
-    /// Ends the job, if it is open, and discards the files that it has not attached.
+    /// Ends the job and discards the files that it has not attached. The commit is rejected unless the job is open, so of
+    /// an index build's completion and its cleanup only one commits.
     Abort(JobId),
     /// The commit's writes bring the index of `job` from its source's rows at `from` to those at `to`. If the two are
     /// equal, they fill the empty index.
@@ -119,6 +120,8 @@ pub struct BulkState {
     /// For each table with attached files, from the last attachment to the table's drop. No page server has replayed
     /// those rows, so the entry of a dropped table stays for as long as it is readable.
     pub attachments: BTreeMap<TableId, Range<Lsn>>,
+    /// The last attachment by a job to each table. A job's tasks take no row lock, so they recall no key reservation.
+    job_attachment_lsns: BTreeMap<TableId, Lsn>,
 }
 
 impl BulkState {
@@ -198,8 +201,8 @@ impl ControlState {
             return Err(error!(Internal, "the commit has several job changes"));
         }
         let reservation_lsn = commit.validation_set.as_ref().and_then(|validation_set| validation_set.reservation_lsn);
-        let mut attachments = commit.tables.iter().filter_map(|table| self.bulk.attachments.get(table));
-        if reservation_lsn.is_some_and(|lsn| attachments.any(|lsns| lsns.start > lsn)) {
+        let mut attachment_lsns = commit.tables.iter().filter_map(|table| self.bulk.job_attachment_lsns.get(table));
+        if reservation_lsn.is_some_and(|lsn| attachment_lsns.any(|&attachment_lsn| attachment_lsn > lsn)) {
             return Err(error!(SerializationFailure, "{REVOKED_RESERVATION_MESSAGE}"));
         }
         let named_count = commit.get_job_change().map_or(Ok(0), |change| self.check_job_change(change))?;
@@ -243,7 +246,7 @@ impl ControlState {
                     || error!(InvalidInput, "job {id} does not have {task_count} finished tasks for {tables:?}");
                 is_complete.then_some(0).ok_or_else(mismatch)
             }
-            JobChange::Abort(_) => Ok(0),
+            JobChange::Abort(job) => self.bulk.require_job(job).map(|_| 0),
             JobChange::AdvanceIndex { job, from, to } => match &self.bulk.require_job(job)?.definition.source {
                 Some(source) if source.lsn == from && source.is_indexed == (from != to) => {
                     self.check_retained(to).map(|()| 0)
@@ -279,6 +282,7 @@ impl ControlState {
             Some(JobChange::Attach { source, tables }) => {
                 bulk.attachments.extend(tables.iter().map(|&table| (table, lsn..Lsn::MAX)));
                 if let FileSource::Job { job, .. } = source {
+                    bulk.job_attachment_lsns.extend(tables.iter().map(|&table| (table, lsn)));
                     match bulk.get_source_mut(*job) {
                         Some(source) => (source.is_indexed, source.task_start_keys) = (true, Vec::new()),
                         None => drop(bulk.jobs.remove(job)),
@@ -295,6 +299,7 @@ impl ControlState {
         if self.schema_lsn == lsn {
             let dropped_tables = bulk.attachments.iter_mut().filter(|(table, _)| !self.tables.contains_key(table));
             dropped_tables.for_each(|(_, lsns)| lsns.end = lsns.end.min(lsn));
+            bulk.job_attachment_lsns.retain(|table, _| self.tables.contains_key(table));
             let mut jobs = std::mem::take(&mut bulk.jobs);
             jobs.retain(|_, job| self.is_definition_current(&job.definition));
             self.bulk.jobs = jobs;

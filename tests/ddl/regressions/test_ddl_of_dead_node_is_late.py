@@ -4,7 +4,10 @@ import os
 import signal
 import time
 
+import pytest
+
 from harness import Cluster, wait_until
+from harness.fail_points import stop_commit_at
 from harness.sessions import open_sessions
 from harness.slow_disk import LogDisks
 
@@ -31,3 +34,18 @@ def test_answer_after_the_crash_is_final(cluster: Cluster):
         # This waits for the outcome of all earlier DDL.
         reader.run_checked("CREATE TABLE barrier ()")
         assert first_rate == reader.run("SELECT public.get_rate()")
+
+
+@pytest.mark.parametrize(("point", "expected_rate"), [("before_storage_commit", "1"), ("after_storage_commit", "2")])
+def test_answer_after_a_crash_at_a_fail_point_is_the_outcome(cluster: Cluster, point: str, expected_rate: str):
+    cluster.query(DEFINITION.format(1))
+    with open_sessions(cluster, 1) as (reader,), cluster.connect_postgres(0) as migrator:
+        migrator.execute(f"BEGIN; {DEFINITION.format(2)}")
+        with stop_commit_at(cluster, "compute-0", migrator, point) as pid:
+            assert reader.run(PREPARED_QUERY) == "1"
+            os.kill(pid, signal.SIGKILL)
+        migrator.close()
+        wait_until(lambda: reader.run(PREPARED_QUERY) == "0")
+        assert reader.run("SELECT public.get_rate()") == expected_rate
+        reader.run_checked("CREATE TABLE barrier ()")
+        assert reader.run("SELECT public.get_rate()") == expected_rate

@@ -5,8 +5,9 @@ import pytest
 from tiering import test_tiering
 
 XFAIL_REASON = (
-    "other: In two hours of steady load with repeated `waterline tier --evict`, the memory of two log nodes and the "
-    "compactor rose by 11 to 12%. No leak was found, and the cause is unconfirmed. The test needs `--full-size`."
+    "other: Under steady load on a small history, a transcoder's or page server's memory rises by up to 20 MiB in 40 "
+    "minutes, while its cache follows the growing data. A transcoder's is level on constant data. "
+    "The test needs `--full-size`."
 )
 
 

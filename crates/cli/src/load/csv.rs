@@ -5,6 +5,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use memchr::{memchr, memchr_iter, memchr3_iter};
 
 use super::destination::TableColumn;
@@ -127,16 +128,15 @@ impl CsvFile {
         let mut file = File::open(path)?;
         file.seek(SeekFrom::Start(self.start_offset as u64))?;
         // COPY learns the line end from this line, and so counts the lines inside the first record too.
-        let first_line = [b"-", self.line_end].concat();
+        let first_line = Bytes::from([b"-", self.line_end].concat());
         let terminator = self.line_end[self.line_end.len() - 1];
-        let (mut buffer, mut line_count) = (first_line.clone(), self.header_line_count);
+        let (mut buffer, mut start, mut line_count) = (Vec::new(), self.start_offset as u64, self.header_line_count);
         loop {
             // A long record doubles the reads, so that it is scanned in linear time.
             let read_bytes = chunk_bytes.max(buffer.len());
             buffer.reserve(read_bytes);
             let is_last = file.by_ref().take(read_bytes as u64).read_to_end(&mut buffer)? < read_bytes;
-            let mut text = &buffer[first_line.len()..];
-            // psql would drop the rest of such a line.
+            let mut text = &buffer[..];
             if let Some(index) = memchr(0, text) {
                 bail!("line {} has a zero byte", line_count + 1 + count_bytes(terminator, &text[..index]));
             }
@@ -153,9 +153,9 @@ impl CsvFile {
             if length > 0 {
                 let offset = line_count;
                 line_count += count_bytes(terminator, &text[..length]);
-                let next_buffer = [&first_line, &buffer[first_line.len() + length..]].concat();
-                buffer.truncate(first_line.len() + length);
-                let content = Content::Csv(std::mem::replace(&mut buffer, next_buffer));
+                let content = Content::CsvRange { first_line: first_line.clone(), range: start..start + length as u64 };
+                start += length as u64;
+                buffer.drain(..length);
                 send_chunk(Chunk { offset, input_bytes: length as u64, content })?;
             }
             if is_last {

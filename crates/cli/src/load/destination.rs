@@ -12,6 +12,9 @@ use waterline_protocol::analytics::collect_partitions;
 use waterline_types::change::{Change, DescriptionId};
 use waterline_types::{ControlState, Lsn, TableDescriptor, TableId};
 
+/// The rows are cold, and each of ANALYZE's runs then fits in the first batch of its scan. Those are read concurrently.
+const ANALYZE_ROW_LIMIT: u32 = 300_000;
+
 /// A task sees only its own rows, and holds no lock until the load commits, so no trigger can run in it.
 const DESCRIPTION_QUERY: &str = "
 WITH root AS (SELECT oid, relowner, relkind FROM pg_class WHERE $ID::oid IN (relfilenode, CASE relkind WHEN 'p' THEN oid END)),
@@ -101,6 +104,7 @@ impl Destination {
     }
 
     pub async fn analyze_table(&self, config: &ClusterConfig) -> Result<()> {
-        run_query(config, &self.database, &format!("ANALYZE {}", self.name)).await.map(drop)
+        let query = format!("SET waterline.analyze_row_limit = {ANALYZE_ROW_LIMIT}; ANALYZE {}", self.name);
+        run_query(config, &self.database, &query).await.map(drop)
     }
 }

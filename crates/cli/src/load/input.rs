@@ -2,18 +2,24 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
-use futures::Stream;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::csv::CsvFile;
 use super::destination::TableColumn;
 use super::parquet::ParquetFile;
+
+/// The size of a CopyData message.
+const BLOCK_BYTES: usize = 256 << 10;
 
 /// An error that a resumed load would meet again.
 #[derive(Debug, thiserror::Error)]
@@ -79,8 +85,10 @@ pub struct InputFile {
 }
 
 pub enum Content {
+    /// Bytes of the file, which the task reads again, after `first_line`. COPY skips that.
+    CsvRange { first_line: Bytes, range: Range<u64> },
     /// Starts with a line that COPY skips.
-    Csv(Vec<u8>),
+    Csv(Bytes),
     /// The number of rows, which the task decodes itself.
     ParquetRows(usize),
 }
@@ -99,16 +107,29 @@ pub struct Task {
 }
 
 impl Task {
-    /// Converts the content to CSV if it is not.
-    pub async fn read_csv(&mut self) -> Result<&[u8]> {
+    /// Must precede `stream_csv`.
+    pub async fn convert_to_csv(&mut self) -> Result<()> {
         if let (Format::Parquet(parquet), &Content::ParquetRows(row_count)) = (&self.file.format, &self.chunk.content) {
             let (parquet, file, offset) = (parquet.clone(), self.file.clone(), self.chunk.offset);
             let conversion = move || parquet.convert_rows(&file.path, &file.columns, offset..offset + row_count);
             let csv = tokio::task::spawn_blocking(conversion).await?;
-            self.chunk.content = Content::Csv(csv.map_err(|error| self.file.describe_error(&error))?);
+            self.chunk.content = Content::Csv(csv.map_err(|error| self.file.describe_error(&error))?.into());
         }
-        let Content::Csv(csv) = &self.chunk.content else { unreachable!("only a Parquet file has other content") };
-        Ok(csv)
+        Ok(())
+    }
+
+    pub fn stream_csv(&self) -> impl Stream<Item = Result<Bytes>> {
+        let (prefix, range) = match &self.chunk.content {
+            Content::CsvRange { first_line, range } => (first_line, range.clone()),
+            Content::Csv(csv) => (csv, 0..0),
+            Content::ParquetRows(_) => unreachable!("the task was not converted to CSV"),
+        };
+        let prefix_blocks = prefix.chunks(BLOCK_BYTES).map(|block| Ok(prefix.slice_ref(block)));
+        let read_block = move |start: u64| {
+            let (file, length) = (self.file.clone(), BLOCK_BYTES.min((range.end - start) as usize));
+            tokio::task::spawn_blocking(move || file.read_block(start, length)).map(|result| result?)
+        };
+        stream::iter(prefix_blocks).chain(stream::iter((range.start..range.end).step_by(BLOCK_BYTES)).then(read_block))
     }
 
     /// Returns where the line that COPY calls `line_number` is in the file.
@@ -137,6 +158,13 @@ impl InputFile {
             _ => CsvFile::open_file(path, options, columns).map(|(file, columns)| (Format::Csv(file), columns))?,
         };
         Ok(Self { path: path.clone(), format, columns, size_bytes: metadata.len() })
+    }
+
+    fn read_block(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let mut block = vec![0; length];
+        let result = File::open(&self.path).and_then(|file| file.read_exact_at(&mut block, offset));
+        result.with_context(|| format!("cannot read {length} bytes at offset {offset} of {}", self.path.display()))?;
+        Ok(block.into())
     }
 
     fn describe_error(&self, error: &anyhow::Error) -> anyhow::Error {
@@ -200,7 +228,7 @@ impl Input {
             drop(sender.blocking_send(Ok(None)));
         });
         // Without the explicit end, a panic of the thread would commit a part of the input.
-        futures::stream::poll_fn(move |context| {
+        stream::poll_fn(move |context| {
             let message = receiver.poll_recv(context);
             message.map(|message| message.context("the reader of the input has failed").flatten().transpose())
         })

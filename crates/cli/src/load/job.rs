@@ -30,8 +30,16 @@ async fn commit_change(mut transaction: Transaction<Channel>, change: JobChange)
     transaction.commit(Lsn::MAX).await?.context("the commit has no LSN")
 }
 
+/// Succeeds if `job` has already ended.
 pub async fn abort_job(client: &Client, job: JobId) -> Result<()> {
-    commit_change(client.open_transaction(), JobChange::Abort(job)).await.map(drop)
+    match commit_change(client.open_transaction(), JobChange::Abort(job)).await {
+        Err(error) if !has_error_kind(&error, ErrorKind::InvalidInput) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn has_error_kind(error: &anyhow::Error, kind: ErrorKind) -> bool {
+    error.downcast_ref::<waterline_types::Error>().is_some_and(|error| error.kind == kind)
 }
 
 pub async fn abort_jobs(client: &Client, control: &ControlState, table_name: &str) -> Result<()> {
@@ -119,8 +127,7 @@ impl<'a> LoadJob<'a> {
             let change_count =
                 if changes.is_empty() { 0 } else { self.count_rows(&self.wait_for_staged_files().await?) };
             let result = self.commit_attachment(transaction, task_count, change_count).await;
-            let error = result.as_ref().err().and_then(|error| error.downcast_ref::<waterline_types::Error>());
-            if error.is_none_or(|error| error.kind != ErrorKind::SerializationFailure)
+            if !result.as_ref().is_err_and(|error| has_error_kind(error, ErrorKind::SerializationFailure))
                 || self.client.fetch_read_position().await?.schema_lsn <= catalog_lsn
             {
                 return result;

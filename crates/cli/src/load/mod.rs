@@ -9,6 +9,7 @@ mod input;
 pub mod job;
 mod parquet;
 mod progress;
+mod session;
 mod tasks;
 
 use std::num::NonZeroUsize;

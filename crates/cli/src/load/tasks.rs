@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::TryStreamExt;
+use tokio_postgres::error::{DbError, SqlState};
 use waterline_compute::psql::{PsqlClient, find_running_node};
 use waterline_protocol::{ClusterConfig, Role};
 
@@ -12,9 +13,9 @@ use super::destination::Destination;
 use super::input::{Format, Input, InvalidInput, Task};
 use super::job::LoadJob;
 use super::progress::Progress;
+use super::session::run_copies;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const UNIQUE_VIOLATION: &str = "23505";
 /// A volatile filter makes COPY insert row by row, so that it reports the line of a duplicate and not the end of a batch.
 const ROW_BY_ROW_FILTER: &str = "WHERE pg_catalog.random() >= 0";
 
@@ -29,18 +30,17 @@ fn quote_literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-/// `report` is the verbose error of psql.
-fn describe_refusal(task: &Task, report: &str) -> InvalidInput {
-    let is_copy_context = |line: &&str| line.trim_start_matches("CONTEXT:  ").starts_with("COPY ");
-    let context = report.lines().skip(1).filter(is_copy_context).find_map(|line| line.split_once(", line "));
-    let context = context.map_or("", |(_, rest)| rest);
+fn describe_refusal(task: &Task, report: &DbError) -> InvalidInput {
+    let mut copy_contexts = report.where_().unwrap_or_default().lines().filter(|line| line.starts_with("COPY "));
+    let context = copy_contexts.find_map(|line| line.split_once(", line ")).map_or("", |(_, rest)| rest);
     let (digits, column) = context.split_at(context.bytes().take_while(u8::is_ascii_digit).count());
     let location = match digits.parse() {
         Ok(line_number) => task.describe_line(line_number) + column.split(": ").next().unwrap_or_default(),
         Err(_) => format!("{} or later", task.describe_line(2)),
     };
-    let (sqlstate, message) = report.lines().next().and_then(|line| line.split_once(": ")).unwrap_or(("", report));
-    let detail = report.lines().find_map(|line| line.strip_prefix("DETAIL: ")).unwrap_or_default();
+    let get_first_line = |text: &str| text.lines().next().unwrap_or_default().to_owned();
+    let (sqlstate, message) = (report.code().code(), get_first_line(report.message()));
+    let detail = report.detail().map(|detail| format!(" {}", get_first_line(detail))).unwrap_or_default();
     InvalidInput(format!("{location}: {message:.1000} (SQLSTATE {sqlstate}).{detail:.1000}"))
 }
 
@@ -74,7 +74,7 @@ impl TaskRunner<'_> {
         )
     }
 
-    fn format_copy(&self, task: &Task, path: &str, filter: &str) -> String {
+    fn format_copy(&self, task: &Task, filter: &str) -> String {
         let columns: Vec<_> =
             task.file.columns.iter().map(|column| format!("\"{}\"", column.name.replace('"', "\"\""))).collect();
         let (options, delimiter) = (&self.input.options, char::from(self.input.options.delimiter).to_string());
@@ -83,36 +83,32 @@ impl TaskRunner<'_> {
             Format::Parquet(_) => [",", "", "UTF8"].map(quote_literal),
         };
         format!(
-            "\\copy {} ({}) FROM {} (FORMAT csv, HEADER, DELIMITER {delimiter}, NULL {null}, ENCODING {encoding}) {filter}",
+            "COPY {} ({}) FROM STDIN (FORMAT csv, HEADER, DELIMITER {delimiter}, NULL {null}, ENCODING {encoding}) {filter}",
             self.destination.name,
-            columns.join(", "),
-            quote_literal(path)
+            columns.join(", ")
         )
     }
 
     /// Tries each compute node in turn, until all have failed and the retry timeout has passed since the first failure.
     async fn run_task(&self, task: &mut Task) -> Result<()> {
         let nodes: Vec<_> = self.config.iter_nodes(Role::Compute).collect();
-        let commands = [self.format_settings(task), self.format_copy(task, "/dev/stdin", "")];
+        task.convert_to_csv().await?;
+        let (settings, copies) = (self.format_settings(task), [(self.format_copy(task, ""), &*task)]);
         let (timeout, mut first_failure_time) = (Duration::from_millis(self.config.settings.retry_timeout_ms), None);
         for (attempt, node) in nodes.iter().cycle().skip(task.number as usize % nodes.len()).enumerate() {
             let client = PsqlClient { config: self.config, node };
-            let failure = match client.run_commands(&self.destination.database, &commands, task.read_csv().await?).await
-            {
-                Ok(Ok(_)) => break,
-                Ok(Err(report)) => Ok(report),
-                Err(error) => Err(error),
-            };
+            let result = run_copies(&client, &self.destination.database, &[&settings], &copies).await;
+            let Some(failure) = result.transpose() else { break };
             // Its outcome was unknown, or the task of a killed command has committed meanwhile.
             if self.job.fetch_state().await?.is_task_finished(task.number) {
                 break;
             }
             let is_expired = first_failure_time.get_or_insert_with(Instant::now).elapsed() > timeout;
             match failure {
-                Ok(report) if report.starts_with(UNIQUE_VIOLATION) => {
-                    return Err(self.repeat_row_by_row(std::slice::from_mut(task)).await?.into());
+                Ok(report) if *report.code() == SqlState::UNIQUE_VIOLATION => {
+                    return Err(self.repeat_row_by_row(std::slice::from_ref(task)).await?.into());
                 }
-                Ok(report) if report.starts_with("XX") => anyhow::bail!("{}: {report}", node.name),
+                Ok(report) if report.code().code().starts_with("XX") => anyhow::bail!("{}: {report}", node.name),
                 Ok(report) => return Err(describe_refusal(task, &report).into()),
                 Err(error) if is_expired && attempt >= nodes.len() => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
@@ -125,22 +121,23 @@ impl TaskRunner<'_> {
     pub async fn explain_duplicate(&self, numbers: &[u32; 2]) -> Result<InvalidInput> {
         let tasks = self.input.stream_tasks().try_filter(|task| std::future::ready(numbers.contains(&task.number)));
         let mut tasks: Vec<_> = futures::StreamExt::take(tasks, numbers.len()).try_collect().await?;
-        self.repeat_row_by_row(&mut tasks).await
+        for task in &mut tasks {
+            task.convert_to_csv().await?;
+        }
+        self.repeat_row_by_row(&tasks).await
     }
 
     /// Runs `tasks` in one transaction that never commits, so that PostgreSQL reports the duplicate in the last of them.
-    async fn repeat_row_by_row(&self, tasks: &mut [Task]) -> Result<InvalidInput> {
-        let directory = tempfile::tempdir()?;
-        let mut commands = vec![self.format_settings(&tasks[0]), "BEGIN".to_owned()];
-        for task in &mut *tasks {
-            let path = directory.path().join(task.number.to_string());
-            tokio::fs::write(&path, task.read_csv().await?).await?;
-            commands.push(self.format_copy(task, path.to_str().context("TMPDIR is not UTF-8")?, ROW_BY_ROW_FILTER));
-        }
+    async fn repeat_row_by_row(&self, tasks: &[Task]) -> Result<InvalidInput> {
+        let copies: Vec<_> = tasks.iter().map(|task| (self.format_copy(task, ROW_BY_ROW_FILTER), task)).collect();
         let ((client, _), last_task) = (find_running_node(self.config).await?, &tasks[tasks.len() - 1]);
-        let report = client.run_commands(&self.destination.database, &commands, &[]).await?.err();
-        let report =
-            report.unwrap_or_else(|| format!("{UNIQUE_VIOLATION}: a column default has produced a duplicate key"));
-        Ok(describe_refusal(last_task, &report))
+        let setup = [&self.format_settings(&tasks[0]), "BEGIN"];
+        Ok(match run_copies(&client, &self.destination.database, &setup, &copies).await? {
+            Some(report) => describe_refusal(last_task, &report),
+            None => InvalidInput(format!(
+                "{} or later: a column default has produced a duplicate key (SQLSTATE 23505).",
+                last_task.describe_line(2)
+            )),
+        })
     }
 }

@@ -2,11 +2,10 @@
 //!
 //! The caller's next rows, the encoding of one file and the sending of the previous one overlap.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -14,26 +13,24 @@ use waterline_columnar::{DataFile, MemoryFileWriter};
 use waterline_protocol::ClusterConfig;
 use waterline_types::job::FileBlock;
 use waterline_types::{
-    ControlState, ErrorKind, KeyRange, Record, Result, TableDescriptor, TableId, TransactionId, WriteBatch, error,
+    ControlState, ErrorKind, Lsn, Record, Result, TableDescriptor, TableId, TransactionId, WriteBatch, error,
 };
 
 use super::Channel;
-use crate::cluster::RangeScan;
-use crate::request::{FileRequest, Reply, ScanSpec};
-use crate::{Client, ScanOptions};
+use crate::Client;
+use crate::request::{FileRequest, Reply};
 
 /// A commit may queue behind this many blocks of each incomplete file.
 const MAX_UNCONFIRMED_BLOCKS: usize = 4;
 const BLOCK_BYTES: usize = 256 << 10;
 /// The transactions of one process that encode at once. Each holds up to three files in memory.
 const MAX_ENCODER_COUNT: usize = 8;
-const ADMISSION_RETRY_INTERVAL: Duration = Duration::from_millis(10);
-const CONCURRENT_SCAN_COUNT: usize = 16;
+const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct FileLimits {
     encoder_permits: Semaphore,
     file_bytes: u64,
-    /// How long a file waits for room in the log while the watermark does not advance.
+    /// How long a transfer waits for room in the log, or for its staging, while the watermark does not advance.
     stall_timeout: Duration,
 }
 
@@ -57,8 +54,9 @@ pub(super) struct FileTransfer {
 impl Channel {
     pub(super) async fn execute_file_request(&mut self, request: FileRequest) -> Result<Reply> {
         let (rows, is_last) = match request {
-            FileRequest::ListEmptyTables(tables) => return self.list_empty_tables(tables).await.map(Reply::Tables),
-            FileRequest::Begin(descriptors) => return self.begin_transfer(descriptors).await,
+            FileRequest::Begin { descriptors, waits_for_staging } => {
+                return self.begin_transfer(descriptors, waits_for_staging).await;
+            }
             FileRequest::IndexBuild(request) => return self.execute_index_build_request(request).await,
             FileRequest::Append(rows) => (rows, false),
             FileRequest::Finish(rows) => (rows, true),
@@ -77,33 +75,7 @@ impl Channel {
             .map(Reply::BlockCount)
     }
 
-    /// An index counts as empty if its table is. A table that cannot be read does not.
-    async fn list_empty_tables(&mut self, mut tables: Vec<TableId>) -> Result<Vec<TableId>> {
-        if tables.is_empty() {
-            return Ok(tables);
-        }
-        let (client, control) = (&self.client, self.client.fetch_control_state().await?);
-        let get_owner =
-            |id: &TableId| control.tables.get(id).and_then(|table| table.index).map_or(*id, |index| index.table);
-        let mut is_empty: BTreeMap<_, _> = tables.iter().map(|table| (get_owner(table), false)).collect();
-        // The manifest spares a table with rows a cold read. If it is outdated, the rows take the general path.
-        let manifest = client.get_column_store().get_manifest().unwrap_or_default();
-        let lacks_tiered_rows =
-            |id: &TableId| manifest.tables.get(id).is_none_or(|files| files.get_live_row_count() == 0);
-        let _snapshot_guard = client.hold_snapshot(control.lsn);
-        let scan_table = |table| {
-            let options = ScanOptions { columns: Some(Vec::new()), row_count_hint: Some(1), ..ScanOptions::default() };
-            let scan =
-                RangeScan::open(client.clone(), ScanSpec { table, range: KeyRange::ALL, lsn: control.lsn, options });
-            async move { (table, async { scan.await?.read_batch().await }.await.is_ok_and(|rows| rows.is_empty())) }
-        };
-        let scans: Vec<_> = is_empty.keys().copied().filter(lacks_tiered_rows).map(scan_table).collect();
-        is_empty.extend(futures::stream::iter(scans).buffered(CONCURRENT_SCAN_COUNT).collect::<Vec<_>>().await);
-        tables.retain(|table| is_empty[&get_owner(table)]);
-        Ok(tables)
-    }
-
-    async fn begin_transfer(&mut self, descriptors: Vec<TableDescriptor>) -> Result<Reply> {
+    async fn begin_transfer(&mut self, descriptors: Vec<TableDescriptor>, waits_for_staging: bool) -> Result<Reply> {
         let mut control = self.client.fetch_control_state().await?;
         let position = (&control).into();
         descriptors.into_iter().for_each(|descriptor| control.put_table(descriptor));
@@ -111,7 +83,7 @@ impl Channel {
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.is_submitted = true;
         let (rows, receiver) = mpsc::channel(2);
-        let task = runtime.spawn(run_transfer(client.clone(), transaction.id, control, receiver));
+        let task = runtime.spawn(run_transfer(client.clone(), transaction.id, control, receiver, waits_for_staging));
         transaction.background.files = Some(FileTransfer { rows, task: AbortOnDropHandle::new(task) });
         Ok(Reply::Position(position))
     }
@@ -122,12 +94,13 @@ async fn run_transfer(
     transaction: TransactionId,
     control: ControlState,
     rows: mpsc::Receiver<WriteBatch>,
+    waits_for_staging: bool,
 ) -> Result<u32> {
     let limits = &client.0.file_limits;
-    let _permit = limits.encoder_permits.acquire().await;
+    let permit = limits.encoder_permits.acquire().await;
     let (sender, mut files) = mpsc::channel(1);
     let encoder = AbortOnDropHandle::new(tokio::spawn(encode_files(control, limits.file_bytes, rows, sender)));
-    let mut block_count = 0;
+    let (mut block_count, mut last_block_lsn) = (0, Lsn::ZERO);
     while let Some((descriptor, content)) = files.recv().await {
         let descriptor = postcard::to_stdvec(&descriptor)?.into();
         let first =
@@ -145,27 +118,57 @@ async fn run_transfer(
         });
         let submissions: Vec<_> = blocks.collect();
         block_count += 1 + submissions.len() as u32;
-        futures::stream::iter(submissions).buffered(MAX_UNCONFIRMED_BLOCKS).try_collect::<Vec<_>>().await?;
+        let replies = futures::stream::iter(submissions).buffered(MAX_UNCONFIRMED_BLOCKS);
+        last_block_lsn = replies.try_fold(last_block_lsn, |lsn, reply| future::ok(lsn.max(reply.lsn))).await?;
     }
     encoder.await.map_err(|cause| error!(Internal, "the file encoder failed: {cause}"))??;
+    drop(permit);
+    if waits_for_staging {
+        wait_for_staging(&client, last_block_lsn).await?;
+    }
     Ok(block_count)
+}
+
+/// Fails once the watermark has not advanced for the stall timeout.
+struct TieringWait {
+    watermark: Lsn,
+    progress_time: Instant,
+}
+
+impl TieringWait {
+    fn new() -> Self {
+        Self { watermark: Lsn::MAX, progress_time: Instant::now() }
+    }
+
+    /// Sleeps for one interval, and returns the watermark. `cause` is the message of the failure.
+    async fn poll_watermark(&mut self, client: &Client, cause: &str) -> Result<Lsn> {
+        tokio::time::sleep(WATERMARK_POLL_INTERVAL).await;
+        let watermark = client.fetch_read_position().await?.watermark_lsn;
+        if watermark != self.watermark {
+            *self = Self { watermark, progress_time: Instant::now() };
+        } else if self.progress_time.elapsed() > client.0.file_limits.stall_timeout {
+            return Err(error!(DiskFull, "{cause}"));
+        }
+        Ok(watermark)
+    }
+}
+
+async fn wait_for_staging(client: &Client, lsn: Lsn) -> Result<()> {
+    let cause = "the column files of a bulk load were not tiered within settings.retry_timeout_ms";
+    let mut wait = TieringWait::new();
+    while wait.poll_watermark(client, cause).await? < lsn {}
+    Ok(())
 }
 
 /// The log admits a file as a whole, at its first block. A refusal leaves the transaction open.
 async fn submit_first_block(client: &Client, block: FileBlock) -> Result<()> {
-    let (mut watermark, mut progress_time) = (None, Instant::now());
+    let mut wait = TieringWait::new();
     loop {
         let refusal = match client.0.log.submit(Record::FileBlock(block.clone())).await {
             Err(error) if error.kind == ErrorKind::Overloaded => error,
             result => return result.map(drop),
         };
-        let current_watermark = client.fetch_read_position().await?.watermark_lsn;
-        if watermark.replace(current_watermark) != Some(current_watermark) {
-            progress_time = Instant::now();
-        } else if progress_time.elapsed() > client.0.file_limits.stall_timeout {
-            return Err(error!(DiskFull, "{}", refusal.message));
-        }
-        tokio::time::sleep(ADMISSION_RETRY_INTERVAL).await;
+        wait.poll_watermark(client, &refusal.message).await?;
     }
 }
 

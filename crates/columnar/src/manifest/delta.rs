@@ -12,7 +12,7 @@ use waterline_types::schema::MOVED_ROWS;
 use waterline_types::versions::deserialize_since;
 use waterline_types::{ClusterIdentity, ControlState, Epoch, Lsn, Result, SequenceId, TableDescriptor, TableId, error};
 
-use super::{Manifest, StagingEdit};
+use super::{CommitTimes, Manifest, StagingEdit};
 use crate::{DataFile, DeleteFile, FileId, FileInfo, TableFiles};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +68,8 @@ pub struct FoldEdit {
     pub files: NewFiles,
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub staging: StagingEdit,
+    #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
+    pub commit_times: CommitTimes,
 }
 
 impl FoldEdit {

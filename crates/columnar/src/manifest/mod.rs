@@ -4,6 +4,7 @@
 //! that only shorten the replay. A [`Manifest`] is the state after one delta. Versions share structure, so applying
 //! a delta costs time in proportion to the delta.
 
+mod commit_times;
 mod delta;
 pub mod format;
 mod ownership;
@@ -21,6 +22,7 @@ use waterline_types::record::{SequenceState, Watermark};
 use waterline_types::versions::deserialize_since;
 use waterline_types::{ClusterIdentity, ControlState, Epoch, Lsn, SequenceId, TableDescriptor, TableId};
 
+pub use commit_times::{CommitTimes, find_lsn_at_time};
 pub use delta::{CatalogEdit, CompactionEdit, Delta, Edit, FoldEdit, NewFiles, ReplacedSequence};
 pub use reader::ManifestReader;
 pub use staged::{StagedFiles, StagingEdit};

@@ -36,6 +36,37 @@ REVOKE ALL ON FUNCTION waterline.describe_published_table FROM PUBLIC;
 
 ALTER EXTENSION waterline ADD FUNCTION waterline.describe_published_table;
 
+CREATE FUNCTION waterline.list_sessions() RETURNS TABLE (
+    node text, pid integer, datname name, usename name, application_name text, client_addr inet, backend_start timestamptz,
+    xact_start timestamptz, query_start timestamptz, state_change timestamptz, wait_event_type text, wait_event text,
+    state text, query text, backend_type text)
+LANGUAGE c AS 'libwaterline', 'waterline_list_sessions';
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.list_sessions;
+
+CREATE FUNCTION waterline.list_lock_waits() RETURNS TABLE (node text, pid integer, blocking_node text, blocking_pid integer)
+LANGUAGE c AS 'libwaterline', 'waterline_list_lock_waits';
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.list_lock_waits;
+
+CREATE FUNCTION waterline.describe_waits() RETURNS TABLE (participant text, pid integer, holder text)
+LANGUAGE c AS 'libwaterline', 'waterline_describe_waits';
+
+-- ADD records the privileges as the initial ones. pg_dump would write out a later REVOKE.
+REVOKE ALL ON FUNCTION waterline.describe_waits FROM PUBLIC;
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.describe_waits;
+
+CREATE FUNCTION waterline.cancel_backend(node text, pid integer) RETURNS boolean
+LANGUAGE c STRICT AS 'libwaterline', 'waterline_cancel_backend';
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.cancel_backend;
+
+CREATE FUNCTION waterline.terminate_backend(node text, pid integer) RETURNS boolean
+LANGUAGE c STRICT AS 'libwaterline', 'waterline_terminate_backend';
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.terminate_backend;
+
 -- The other two databases are copied again, so that all three have the same catalog.
 ALTER DATABASE template0 IS_TEMPLATE false;
 

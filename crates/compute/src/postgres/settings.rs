@@ -1,8 +1,8 @@
 //! The generated `postgresql.conf` and `pg_hba.conf`.
 
 use anyhow::Context;
-use waterline_protocol::NodeContext;
 use waterline_protocol::config::find_setting;
+use waterline_protocol::{NodeContext, Role};
 
 use super::connection_settings::ConnectionSettings;
 use super::{GATEWAY_SOCKET_FILE, Installation};
@@ -68,9 +68,11 @@ pub fn render_settings(
 ) -> anyhow::Result<String> {
     let library_directory = installation.extension_library.parent().context("the library has no directory")?;
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
-    let log_budgets = context.config.iter_nodes(waterline_protocol::Role::Log).map(|node| node.disk_budget.as_u64());
-    // Rows that commit as files are cold, so only a load that would occupy much of the log takes that path.
-    let bulk_load_threshold_kib = log_budgets.map(|budget| budget / 4 / 1024).fold(MAX_BULK_THRESHOLD_KIB, u64::min);
+    let row_nodes = [Role::Log, Role::Pageserver].into_iter().flat_map(|role| context.config.iter_nodes(role));
+    // Rows that commit as files are cold, so only a load that would occupy much of a disk takes that path. A page server
+    // keeps about a quarter of its budget free, and a transaction whose intents exceed that pauses its replay.
+    let bulk_load_threshold_kib =
+        row_nodes.map(|node| node.disk_budget.as_u64() / 4 / 1024).fold(MAX_BULK_THRESHOLD_KIB, u64::min);
     let settings = [
         ("waterline.bulk_load_threshold", bulk_load_threshold_kib.to_string()),
         ("port", connections.port.to_string()),
@@ -102,6 +104,7 @@ pub fn render_settings(
         ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
         ("waterline.node_address", context.node.address.clone()),
         ("waterline.node_name", context.node.name.to_string()),
+        ("waterline.max_backends", connections.max_backend_count.to_string()),
         ("waterline.max_sessions", connections.max_session_count.to_string()),
         ("waterline.has_tls", if connections.tls.is_some() { "on" } else { "off" }.to_owned()),
     ];

@@ -43,7 +43,7 @@ impl PooledSession {
                 biased;
                 value = &mut wait => break value,
                 () = &mut exhaustion => early_deadline = early_deadline.into_iter().chain(Deadline::for_exhaustion()).min(),
-                result = self.client.read_buf(&mut self.input), if should_read => match result {
+                result = self.client.stream.read_buf(&mut self.input), if should_read => match result {
                     Ok(1..) => early_deadline.iter_mut().for_each(|each| each.postpone_to(Instant::now() + INPUT_PAUSE)),
                     // The next read ends the session, after the batches that have arrived.
                     Ok(0) | Err(_) => is_input_closed = true,

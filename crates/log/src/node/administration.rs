@@ -4,7 +4,7 @@ use waterline_columnar::manifest::registry::MembershipPlan;
 use waterline_protocol::log::{ChangeMembership, LogStatus};
 use waterline_types::{NodeName, Result, error};
 
-use super::{CoordinatorOptions, LogNode};
+use super::{CoordinatorOptions, Leadership, LogNode};
 use crate::consensus::Registration;
 
 /// A single large entry can stall a follower for less than this.
@@ -133,7 +133,11 @@ impl<S, R> LogNode<S, R> {
     /// Returns the nodes that have just missed a heartbeat, and whose death would call for a failover.
     pub fn list_suspected_nodes(&self) -> Vec<NodeName> {
         match &self.leadership {
-            Some(leadership) => leadership.coordinator.list_suspected_page_servers(),
+            Some(Leadership { coordinator, .. }) => {
+                let mut names = coordinator.list_suspected_page_servers();
+                names.extend(coordinator.iter_suspected_clients().cloned());
+                names
+            }
             None => self.consensus.get_suspected_leader().cloned().into_iter().collect(),
         }
     }

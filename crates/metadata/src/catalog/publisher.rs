@@ -190,9 +190,11 @@ impl Publisher {
 
     async fn write_table(&self, source: &TableSource) -> Result<Expiring<Arc<PublishedTable>>> {
         let table = &source.descriptor;
-        let mut writes = Vec::new();
-        for group in source.group_files() {
-            let key = (table.id, source.get_schema_id(), group.compute_digest());
+        let (groups, mut writes) = (source.group_files(), Vec::new());
+        let digests: Vec<_> = groups.iter().map(FileGroup::compute_digest).collect();
+        let snapshot_id = source.compute_snapshot_id(&digests);
+        for (group, digest) in groups.into_iter().zip(digests) {
+            let key = (table.id, source.get_schema_id(), digest);
             writes.push(get_or_create(&self.manifests, key, self.write_manifest(source, group)));
         }
         let manifests: Vec<_> = stream::iter(writes).buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;
@@ -202,9 +204,9 @@ impl Publisher {
         let list_path = MANIFEST_LIST_NAME.generate_path(table.id);
         let metadata_path = METADATA_NAME.generate_path(table.id);
         let list_uri = format!("{}/{list_path}", self.root_uri);
-        let metadata = source.build_metadata(&self.root_uri, &list_uri);
+        let metadata = source.build_metadata(&self.root_uri, &list_uri, snapshot_id);
         tokio::try_join!(
-            self.write_object(&list_path, encode_manifest_list(source.get_snapshot_id(), &entries)?),
+            self.write_object(&list_path, encode_manifest_list(snapshot_id, &entries)?),
             self.write_object(&metadata_path, metadata.to_string().into_bytes()),
         )?;
         let metadata_location = format!("{}/{metadata_path}", self.root_uri);

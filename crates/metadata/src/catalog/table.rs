@@ -129,11 +129,10 @@ impl TableSource {
         data_groups.chain(delete_groups.into_iter().map(FileGroup::Deletes)).collect()
     }
 
-    pub(super) fn build_metadata(&self, location: &str, manifest_list: &str) -> Json {
+    pub(super) fn build_metadata(&self, location: &str, manifest_list: &str, snapshot_id: u64) -> Json {
         let schema = &self.schema;
         let has_defaults =
             schema["fields"].as_array().into_iter().flatten().any(|field| field.get("initial-default").is_some());
-        let snapshot_id = self.get_snapshot_id();
         let summary = json!({
             "operation": "overwrite",
             "waterline.lsn": self.watermark.to_string(),
@@ -185,8 +184,10 @@ impl TableSource {
         metadata
     }
 
-    pub(super) fn get_snapshot_id(&self) -> u64 {
-        self.watermark.0
+    /// An id names one set of files, which a compaction changes at the same watermark. It is a positive `long`.
+    pub(super) fn compute_snapshot_id(&self, group_digests: &[u128]) -> u64 {
+        let digests: Vec<_> = group_digests.iter().map(|digest| digest.to_le_bytes()).collect();
+        (xxhash_rust::xxh3::xxh3_64_with_seed(digests.as_flattened(), self.watermark.0) >> 1).max(1)
     }
 }
 

@@ -22,6 +22,7 @@ use crate::pg::codec::RowCodec;
 use crate::pg::error::Report;
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::progress::get_schema_lsn;
 use crate::transaction::{parallel, past, snapshot};
 
 pub struct TableLayout {
@@ -127,7 +128,7 @@ unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
 /// Returns the position of the session's queries, if it is fixed and the schema has changed since.
 #[inline]
 pub unsafe fn get_past_lsn() -> Option<Lsn> {
-    snapshot::get_fixed_lsn().or_else(|| parallel::get_position()).filter(|&lsn| lsn < ddl::get_schema_lsn())
+    snapshot::get_fixed_lsn().or_else(|| parallel::get_position()).filter(|&lsn| lsn < get_schema_lsn())
 }
 
 /// Returns the layout of the storage that `table` had at `lsn`, if that is another one and the transaction only reads it.

@@ -11,8 +11,8 @@
 //! | `publish` | Adds a transaction's catalog changes to its commit |
 //! | `peers` | The sessions on other nodes that hold those locks and apply those changes |
 //! | `apply` | Keeps the local catalog current |
-//! | `catalog` | Catalog rows, locally and in storage |
-//! | `past` | Reads below a schema change |
+//! | `history` | The entries of the catalog's history in storage |
+//! | `past_queries` | Queries below a schema change |
 //! | `statistics` | ANALYZE |
 //!
 //! Invariants:
@@ -26,6 +26,8 @@
 //! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 
 pub mod apply;
+pub mod database_users;
+mod history;
 pub mod locks;
 pub mod past_queries;
 pub mod peers;
@@ -37,14 +39,11 @@ pub mod wait_reporter;
 
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr::null_mut;
-use std::sync::atomic::Ordering;
 
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-pub use self::apply::launcher::{describe_process, wait_for_latch};
-pub use self::apply::lease_checks::{check_lease, is_catalog_unconfirmed, is_peer_session, wait_for_catalog_lease};
-use self::apply::{build_checks, fixed_catalog, launcher, lease_checks};
+use self::apply::{build_checks, fixed_catalog, launcher};
 pub use self::locks::dependencies::lock_stored_types;
 pub use self::locks::fence::{fence_writers, get_wait_policy};
 pub use self::locks::missed::{check_query_locks, check_relation_lock};
@@ -53,14 +52,14 @@ use self::peers::peer_session;
 pub use self::peers::peer_session::serve_peer;
 use self::publish::local_objects;
 pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
-pub use self::statements::databases::begin_database_drop;
 pub use self::statements::partitions::has_pending_triggers;
 pub use self::statements::restarts::{prepare_trigger_call, record_notice};
 pub use self::statements::type_changes::{check_arbiter_index, may_await_rebuild};
 use self::statements::{concurrent_index, concurrent_queues, databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
+pub use self::statistics::row_counts::record_row_count;
 use crate::pg::ffi::call_guarded;
-use crate::transaction::catalog::{freshness, local_snapshots, progress, shared};
+use crate::transaction::catalog::{freshness, progress, shared};
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
 
@@ -77,17 +76,12 @@ pub unsafe fn initialize() {
     fixed_catalog::define_setting();
     build_checks::check_minor_version();
     shared::install_hooks();
-    // The bootstrap script runs in single-user mode, and its objects are not replicated.
-    if !pg_sys::IsPostmasterEnvironment {
-        return;
-    }
+}
+
+pub unsafe fn install_hooks() {
     statements::install_hooks();
     refusals::install_hooks();
-    crate::pg::codec::stable_text::install_hooks();
     advisory::install_hooks();
-    lease_checks::install_hooks();
-    local_snapshots::install_hooks();
-    crate::hooks::functions::install_hooks();
     launcher::register();
     if fixed_catalog::get_catalog_lsn().is_none() {
         statistics::purge::register();
@@ -98,12 +92,6 @@ pub unsafe fn initialize() {
     pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());
     NEXT_AUTHENTICATION_HOOK = ClientAuthentication_hook;
     ClientAuthentication_hook = Some(check_catalog_is_loaded);
-}
-
-/// Returns the position up to which the local catalog includes every change.
-#[inline]
-pub fn get_schema_lsn() -> Lsn {
-    Lsn(shared::get_state().schema_lsn.load(Ordering::Acquire))
 }
 
 unsafe fn define_settings() {

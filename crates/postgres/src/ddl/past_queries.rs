@@ -16,6 +16,7 @@ use crate::pg::ffi::{
     call_guarded, get_attributes, get_relation_name, iter_attribute_numbers, iter_pointers, with_temporary_context,
 };
 use crate::pg::settings;
+use crate::transaction::catalog::progress::get_schema_lsn;
 use crate::transaction::catalog::{self, FIRST_USER_OID, OpenRelation, to_string};
 use crate::transaction::past::rows::PastCatalog;
 
@@ -31,7 +32,7 @@ unsafe extern "C-unwind" {
 fn get_past_catalog() -> Option<PastCatalog> {
     // SAFETY: the call only reads the backend's state.
     let may_have_own_changes = || unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
-    settings::get_read_lsn().filter(|&lsn| lsn < ddl::get_schema_lsn() || may_have_own_changes()).map(PastCatalog)
+    settings::get_read_lsn().filter(|&lsn| lsn < get_schema_lsn() || may_have_own_changes()).map(PastCatalog)
 }
 
 /// The settings that let the planner skip a relation because of its current definition. Restored when dropped.

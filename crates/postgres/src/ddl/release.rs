@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::ffi::c_void;
 
 use pgrx::{pg_guard, pg_sys};
+use waterline_types::Lsn;
 
 use crate::ddl::locks::advisory;
 use crate::ddl::{peers, publish};
@@ -18,6 +19,12 @@ pub fn register_callback() {
         // SAFETY: the callback is a static function without an argument.
         unsafe { pg_sys::RegisterResourceReleaseCallback(Some(observe_release), std::ptr::null_mut()) };
     }
+}
+
+/// Makes `version` and `lsn` part of the local catalog if the current transaction commits.
+pub fn advance_at_commit(version: u64, lsn: Lsn) {
+    register_callback();
+    progress::set_pending_advance(version, lsn);
 }
 
 #[pg_guard]

@@ -12,20 +12,20 @@ use waterline_ipc::block_on;
 use waterline_transaction::{Participant, WaitEdge};
 use waterline_types::Result;
 
-use crate::ddl::peers::PEER_WAIT_EVENT;
-use crate::ddl::peers::nodes;
-use crate::ddl::{self};
 use crate::pg::ffi::with_temporary_context;
+use crate::pg::workers;
+use crate::transaction::catalog::nodes;
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::store::{Storage, try_run_separately};
+use crate::transaction::waits::eviction::{QueueHeads, evict_excess_waits};
 use crate::transaction::waits::local_waits::{LocalWait, iter_processes, list_local_waits};
 use crate::transaction::waits::table_waits::PositionHolder;
-use crate::transaction::waits::{LOCK_WAIT_EVENT, get_wait_event, is_waiting_for_storage};
+use crate::transaction::waits::{LOCK_WAIT_EVENT, PEER_WAIT_EVENT, get_wait_event, is_waiting_for_storage};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub unsafe fn register() {
-    let mut process = ddl::describe_process(c"waterline wait reporter", c"waterline_run_wait_reporter");
+    let mut process = workers::describe_process(c"waterline wait reporter", c"waterline_run_wait_reporter");
     (process.bgw_flags, process.bgw_restart_time) = (pg_sys::BGWORKER_SHMEM_ACCESS as i32, 1);
     pg_sys::RegisterBackgroundWorker(&mut process);
 }
@@ -38,11 +38,13 @@ pub unsafe extern "C-unwind" fn waterline_run_wait_reporter(_argument: pg_sys::D
     get_state().storage_wait_event.store(storage_wait_event, Ordering::Relaxed);
     let (node, mut has_reported_edges) = (nodes::hash_name(&nodes::get_own_name()), false);
     let mut position_holder = PositionHolder::default();
+    let mut queue_heads = QueueHeads::default();
     loop {
-        ddl::wait_for_latch(REPORT_INTERVAL);
+        workers::wait_for_latch(REPORT_INTERVAL);
         let waits = with_temporary_context(|| list_local_waits());
         // After a failure the waits stay unlisted, and the next iteration serves them.
         _ = position_holder.serve_waits(&waits);
+        evict_excess_waits(&waits, &mut queue_heads);
         let report = with_temporary_context(|| Report::collect_local_edges(node, waits));
         if has_reported_edges || !report.waiting_pids.is_empty() {
             // A page server forgets a report that is not renewed, so a failure only delays detection.

@@ -3,8 +3,11 @@
 pub mod builtin;
 pub mod codec;
 pub mod error;
+pub mod fail_points;
 pub mod ffi;
 pub mod huge_pages;
 pub mod interrupt_hook;
 pub mod local;
 pub mod settings;
+pub mod signal_privileges;
+pub mod workers;

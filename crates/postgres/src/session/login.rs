@@ -11,6 +11,7 @@ use super::login_catalog;
 use crate::pg::error::Report;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
+use crate::session::lease_checks;
 use crate::transaction::catalog::get_form;
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
@@ -154,7 +155,7 @@ unsafe extern "C-unwind" fn finish_startup(event: pg_sys::XactEvent::Type, argum
         assert_eq!(pg_sys::GetSessionUserId(), role_oid, "the session user is the authenticated one");
         set_session_user_name(&role_name);
     }
-    if !crate::ddl::is_peer_session() {
+    if !lease_checks::is_peer_session() {
         crate::transaction::waits::table_waits::register_client_backend();
     }
 }

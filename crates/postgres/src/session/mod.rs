@@ -1,26 +1,26 @@
 //! Clients connect to the gateway, not to PostgreSQL. This module makes PostgreSQL describe those clients' sessions.
 
 mod activity;
-mod client;
 mod counters;
-pub mod databases;
+pub mod lease_checks;
 mod login;
 mod login_catalog;
 pub mod notifications;
 mod pids;
 pub mod pool;
 mod server_log;
+pub mod side_effects;
 mod signals;
 
 use std::ffi::{CStr, c_char};
 
 use pgrx::{pg_guard, pg_sys};
+use waterline_ipc::sessions::ClientIdentity;
 
-pub use self::client::{get_client, set_client};
 pub use self::login_catalog::POSTGRES_EPOCH_MICROSECONDS;
 use crate::pg::builtin::{BuiltinFunction, replace_function};
 use crate::pg::error::OrRaise;
-use crate::transaction::gateway;
+use crate::transaction::{client, gateway};
 
 unsafe extern "C" {
     pub fn waterline_set_show_hook(name: *const c_char, hook: pg_sys::GucShowHook);
@@ -37,11 +37,17 @@ pub unsafe fn initialize() {
     activity::install_hooks();
     client::install_hooks();
     counters::install_hooks();
-    databases::install_hooks();
     login::install_hooks();
     pids::install_hooks();
     server_log::install_hooks();
     signals::install_hooks();
+}
+
+/// A pooled backend calls this with the client before it runs a message, and with `None` when it returns to the pool.
+#[inline]
+unsafe fn set_client(identity: Option<ClientIdentity>) {
+    notifications::subscription::set_listener_encoding(None);
+    client::set_client(identity);
 }
 
 pub fn replace_functions(replacements: &[(&CStr, BuiltinFunction)]) {

@@ -7,11 +7,11 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{FromDatum, IntoDatum, pg_guard};
 use waterline_ipc::sessions::{FIRST_SESSION_NUMBER, SessionInfo, SessionRequest, SessionState};
 
-use super::client::{PidMap, get_client, resolve_pid};
 use super::{gateway, replace_functions};
 use crate::pg::builtin::get_builtin_oid;
 use crate::pg::ffi::call_guarded;
 use crate::transaction::block_locks::{self, PROXY_PID};
+use crate::transaction::client::{PidMap, get_client, resolve_pid};
 use crate::transaction::waits::list_blocking_pids;
 use crate::transaction::waits::table_waits::is_wait_listed;
 

@@ -4,8 +4,8 @@ use std::ffi::CStr;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::client::get_client;
 use crate::pg::ffi::call_guarded;
+use crate::transaction::client::get_client;
 
 /// The lines of `log_connections` and `log_disconnections`.
 const CONNECTION_PREFIXES: [&str; 5] = [

@@ -8,49 +8,19 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_ipc::sessions::SessionRequest;
 
-use super::client::{get_client, iter_backends};
 use super::pids::{call_with_pid, get_pid_argument};
 use super::{gateway, replace_functions};
-use crate::ddl::wait_for_latch;
 use crate::pg::error::Report;
-
-const SIGNAL_BACKEND_ROLE: u32 = 4200;
-pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-/// PostgreSQL's messages for a missing privilege.
-pub struct PermissionErrorText {
-    message: &'static str,
-    superuser_detail: &'static str,
-    role_detail: &'static str,
-}
-
-const CANCEL_ERROR_TEXT: PermissionErrorText = PermissionErrorText {
-    message: "permission denied to cancel query",
-    superuser_detail: "Only roles with the SUPERUSER attribute may cancel queries of roles with the SUPERUSER attribute.",
-    role_detail: "Only roles with privileges of the role whose query is being canceled or with privileges of the \
-                  \"pg_signal_backend\" role may cancel this query.",
+use crate::pg::signal_privileges::{
+    CANCEL_ERROR_TEXT, PermissionErrorText, TERMINATE_ERROR_TEXT, check_signal_privilege,
 };
-pub const TERMINATE_ERROR_TEXT: PermissionErrorText = PermissionErrorText {
-    message: "permission denied to terminate process",
-    superuser_detail: "Only roles with the SUPERUSER attribute may terminate processes of roles with the SUPERUSER \
-                       attribute.",
-    role_detail: "Only roles with privileges of the role whose process is being terminated or with privileges of the \
-                  \"pg_signal_backend\" role may terminate this process.",
-};
+use crate::pg::workers::wait_for_latch;
+use crate::transaction::client::{get_client, iter_backends};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub fn install_hooks() {
     replace_functions(&[(c"pg_cancel_backend", cancel_session), (c"pg_terminate_backend", terminate_session)]);
-}
-
-pub unsafe fn check_signal_privilege(target_role: u32, error_text: &PermissionErrorText) {
-    let has_privileges = |role: u32| pg_sys::has_privs_of_role(pg_sys::GetUserId(), role.into());
-    let (is_allowed, detail) = match pg_sys::superuser_arg(target_role.into()) {
-        true => (pg_sys::superuser(), error_text.superuser_detail),
-        false => (has_privileges(target_role) || has_privileges(SIGNAL_BACKEND_ROLE), error_text.role_detail),
-    };
-    if !is_allowed {
-        Report::new("42501", error_text.message).with_detail(detail).raise();
-    }
 }
 
 enum Target {

@@ -16,7 +16,7 @@ static LOAD_TASK: GucSetting<i32> = GucSetting::<i32>::new(-1);
 pub fn define_settings() {
     GucRegistry::define_int_guc(
         c"waterline.bulk_load_threshold",
-        c"Size of a transaction's rows in new or empty tables from which it commits them as column files.",
+        c"Size of a transaction's inserted rows from which it commits them as column files.",
         c"Such rows may exceed the disk of the log, and are cold. -1 turns this off.",
         &THRESHOLD_KIB,
         -1,
@@ -68,7 +68,7 @@ fn begin_task(transaction: &mut StorageTransaction, task: u32) -> Result<()> {
 
 /// Must precede the commit. It would otherwise publish a part of a load whose task was set too late.
 #[inline]
-pub(super) fn check_task_began() {
+pub fn check_task_began() {
     if LOAD_TASK.get() >= 0
         && super::with_active(|transaction| transaction.has_writes() && !transaction.is_task()) == Some(true)
     {

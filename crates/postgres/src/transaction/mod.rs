@@ -7,9 +7,11 @@ pub mod barrier;
 pub mod block_locks;
 pub mod bulk;
 pub mod catalog;
+pub mod client;
 mod first_statement;
 pub mod gateway;
 pub mod handle;
+pub mod interrupts;
 pub mod lock_releases;
 pub mod parallel;
 pub mod past;
@@ -29,12 +31,10 @@ use waterline_ipc::{Connection, block_on};
 use waterline_transaction::{Savepoint, Transaction};
 use waterline_types::{Error, ErrorKind, Lsn, Result};
 
-use crate::access::{index, scan, table};
-use crate::ddl;
-use crate::pg::error::{OrRaise, Report, raise_error, raise_unsupported};
+use crate::access::index;
+use crate::pg::error::{OrRaise, Report, raise_error};
 use crate::pg::local::BackendLocal;
 use crate::pg::settings;
-use crate::session::pool;
 use crate::transaction::catalog::freshness;
 use crate::transaction::waits::{epochs, table_waits};
 
@@ -60,12 +60,6 @@ struct Session {
 
 static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
 static NESTING_LEVEL: BackendLocal<Cell<i32>> = BackendLocal::new(Cell::new(TOP_NESTING_LEVEL));
-
-pub unsafe fn install_hooks() {
-    bulk::define_settings();
-    pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
-    pg_sys::RegisterSubXactCallback(Some(handle_subtransaction_event), std::ptr::null_mut());
-}
 
 /// DROP DATABASE waits until every process has closed its files, and PostgreSQL's own waits for a lock do that too.
 pub fn absorb_signal_barrier() {
@@ -201,6 +195,18 @@ pub fn with_connection<T>(function: impl FnOnce(&mut Connection) -> Result<T>) -
     })
 }
 
+/// The gateway closes the mailbox only after it has given up the backend.
+pub fn or_exit<T>(result: Result<T>) -> T {
+    result.unwrap_or_else(|_| {
+        // SAFETY: PostgreSQL does the same when it loses its client.
+        unsafe {
+            pg_sys::whereToSendOutput = pg_sys::CommandDest::DestNone;
+            pg_sys::proc_exit(0);
+            unreachable!("proc_exit does not return")
+        }
+    })
+}
+
 /// Makes later requests reflect the commit at `lsn`.
 pub fn observe_lsn(lsn: Lsn) {
     SESSION.borrow_mut().iter_mut().for_each(|session| session.transaction.observe_lsn(lsn));
@@ -276,56 +282,16 @@ pub fn is_in_subtransaction() -> bool {
     NESTING_LEVEL.get() > TOP_NESTING_LEVEL
 }
 
-/// A transaction with a strong lock, an advisory lock or a transaction id has local effects that must follow its outcome.
-unsafe fn can_defer_commit() -> bool {
-    pool::is_commit_deferrable()
-        && settings::is_deferred_commit_enabled()
-        && !lock_releases::may_block_others()
-        // Only the backend can describe a duplicate key.
-        && with_active(|transaction| transaction.can_defer_checks() || !transaction.has_pending_checks()) == Some(true)
-}
-
-unsafe fn commit() {
-    if with_active(|_| ()).is_none() {
-        return speculation::validate();
-    }
-    bulk::check_task_began();
-    let schema_lsn = ddl::get_schema_lsn();
-    if pg_sys::XactIsoLevel == pg_sys::XACT_SERIALIZABLE as i32 {
-        // COPY can write without a snapshot, and must still be ordered against other commits' reads.
-        with_active(|transaction| transaction.set_serializable(transaction.get_newest_known_lsn()));
-    }
-    let mut commit_lsn = None;
-    if can_defer_commit() {
-        speculation::defer_commit(|| {
-            with(|transaction| {
-                let request = block_on(transaction.take_commit_request(schema_lsn))?;
-                Ok(request.inspect(|_| transaction.get_storage_mut().record_deferred_commit()))
-            })
-        });
-    } else {
-        speculation::validate();
-        commit_lsn = try_with(|transaction| block_on(transaction.commit(schema_lsn))).unwrap_or_else(|error| {
-            if error.kind == ErrorKind::OutcomeUnknown {
-                ddl::record_unknown_outcome();
-            }
-            raise_storage_error(error)
-        });
-    }
+pub fn mark_committed() {
     SESSION.borrow_mut().iter_mut().for_each(|session| session.is_active = false);
-    commit_lsn.into_iter().for_each(ddl::record_commit);
 }
 
-unsafe fn end_transaction() {
-    scan::free_all_states();
+/// Must run after the higher layers have closed their scans.
+pub unsafe fn end_transaction() {
     handle::clear_handles();
-    table::clear_new_storage();
-    table::clear_wide_values();
-    table::deleted_versions::clear_versions();
     snapshot::end_transaction();
     first_statement::end_transaction();
     crate::transaction::waits::end_transaction();
-    crate::access::sequence::clear_old_values();
     crate::pg::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
     savepoints::end_transaction();
@@ -352,39 +318,7 @@ fn roll_back() {
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
-    use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT, XACT_EVENT_PRE_COMMIT, XACT_EVENT_PRE_PREPARE};
-    match event {
-        XACT_EVENT_PRE_COMMIT if suspension::is_detaching() => {}
-        XACT_EVENT_PRE_COMMIT => {
-            // PostgreSQL runs the ON COMMIT actions of temporary tables after this event, but they can fail or be
-            // canceled. Clearing the flag leaves its own call nothing to do.
-            let temporary_flag = pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32;
-            if pg_sys::MyXactFlags & temporary_flag != 0 {
-                pg_sys::PreCommit_on_commit_actions();
-            }
-            if lock_releases::may_block_others() {
-                speculation::validate();
-            }
-            ddl::prepare_commit();
-            pg_sys::MyXactFlags &= !temporary_flag;
-            commit();
-        }
-        XACT_EVENT_PRE_PREPARE => raise_unsupported("PREPARE TRANSACTION", "Use COMMIT."),
-        XACT_EVENT_COMMIT => end_transaction(),
-        pg_sys::XactEvent::XACT_EVENT_PARALLEL_COMMIT | pg_sys::XactEvent::XACT_EVENT_PARALLEL_ABORT => {
-            spill::release_disk_space()
-        }
-        XACT_EVENT_ABORT => {
-            speculation::abort_transaction();
-            end_transaction();
-        }
-        _ => {}
-    }
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn handle_subtransaction_event(
+pub unsafe extern "C-unwind" fn handle_subtransaction_event(
     event: pg_sys::SubXactEvent::Type,
     _id: pg_sys::SubTransactionId,
     _parent_id: pg_sys::SubTransactionId,

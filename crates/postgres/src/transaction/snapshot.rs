@@ -20,6 +20,7 @@ use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::transaction::StorageTransaction;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
+use crate::transaction::catalog::progress::get_schema_lsn;
 use crate::transaction::catalog::{FIRST_USER_OID, freshness, local_snapshots, progress};
 use crate::transaction::waits::epochs::{self, Epoch};
 use crate::transaction::waits::queue_waits;
@@ -206,7 +207,7 @@ pub unsafe fn get_current_lsn() -> Lsn {
     if !has_recent_position() {
         fetch_newest_lsn();
     }
-    transaction::with(|transaction| block_on(transaction.get_next_snapshot_lsn())).max(ddl::get_schema_lsn())
+    transaction::with(|transaction| block_on(transaction.get_next_snapshot_lsn())).max(get_schema_lsn())
 }
 
 /// `snapshot` is a copy of the transaction's snapshot.

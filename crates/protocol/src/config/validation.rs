@@ -11,6 +11,8 @@ use super::{ClusterConfig, NodeConfig, Role, is_loopback_host, split_address};
 use crate::analytics::{CredentialVending, MAX_SCAN_SECONDS_WITH_STS};
 
 const MIN_SECRET_LENGTH: usize = 16;
+/// Leaves room below 156 GiB for the last row group and the footer.
+const MAX_TARGET_FILE_GIB: u64 = 150;
 /// A smaller budget is most likely a number without its unit.
 const MIN_BUDGET: ByteSize = ByteSize::mib(1);
 
@@ -61,6 +63,11 @@ fn check_config(config: &ClusterConfig, directory: &Path) -> Result<(), Mistake>
     ] {
         require(value > 0, &format!("settings.{key}"), "must be greater than 0")?;
     }
+    require(
+        settings.target_file_size.as_u64() <= MAX_TARGET_FILE_GIB << 30,
+        "settings.target_file_size",
+        format!("must be at most {MAX_TARGET_FILE_GIB} GiB, because an upload has at most 10,000 parts of 16 MiB"),
+    )?;
     for (index, node) in config.nodes.iter().enumerate() {
         check_node(config, node, &config.nodes[..index])
             .map_err(|(key, message)| (format!("node[{index}].{key}"), message))?;

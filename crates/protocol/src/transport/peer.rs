@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
@@ -30,7 +30,7 @@ pub struct Peer<S> {
     /// If set, each connection goes to the address that the configuration file has for this node by then.
     node_name: Option<NodeName>,
     runtime: tokio::runtime::Handle,
-    connection: Mutex<Option<(Arc<Connection>, AbortHandle)>>,
+    connection: RwLock<Option<(Arc<Connection>, AbortHandle)>>,
     service: PhantomData<fn(S)>,
 }
 
@@ -38,6 +38,8 @@ pub struct Peer<S> {
 struct Connection {
     output: OutputQueue,
     calls: Mutex<PendingCalls>,
+    /// Set under the lock of `calls`.
+    failure: OnceLock<Error>,
     /// That of the transport when the connection was opened.
     history: Option<HistoryId>,
 }
@@ -48,14 +50,13 @@ struct PendingCalls {
     last_id: u64,
     senders: HashMap<u64, oneshot::Sender<Bytes>, FixedState>,
     stream_senders: HashMap<u64, mpsc::UnboundedSender<Bytes>, FixedState>,
-    failure: Option<Error>,
 }
 
 impl Connection {
     /// `register` receives the request's id before the request is queued.
     fn register_call(&self, register: impl FnOnce(&mut PendingCalls, u64)) -> Result<u64> {
         let mut calls = self.calls.lock();
-        calls.failure.clone().map_or(Ok(()), Err)?;
+        self.failure.get().cloned().map_or(Ok(()), Err)?;
         calls.last_id += 1;
         let request_id = calls.last_id;
         register(&mut calls, request_id);
@@ -73,7 +74,7 @@ impl Connection {
     }
 
     fn get_failure(&self) -> Error {
-        self.calls.lock().failure.clone().expect("set before senders are dropped")
+        self.failure.get().cloned().expect("set before senders are dropped")
     }
 }
 
@@ -128,7 +129,7 @@ impl<S: Service> Peer<S> {
             address: address.into(),
             node_name: None,
             runtime: tokio::runtime::Handle::current(),
-            connection: Mutex::default(),
+            connection: RwLock::default(),
             service: PhantomData,
         }
     }
@@ -188,7 +189,7 @@ impl<S: Service> Peer<S> {
     /// Fails all pending calls and closes the connection. After a partition, a new connection recovers sooner than
     /// the retransmissions of the old one.
     pub fn disconnect(&self) {
-        if let Some((_, task)) = self.connection.lock().take() {
+        if let Some((_, task)) = self.connection.write().take() {
             task.abort();
         }
     }
@@ -203,17 +204,26 @@ impl<S: Service> Peer<S> {
     }
 
     fn get_connection(&self) -> Result<Arc<Connection>> {
-        let (mut current, history) = (self.connection.lock(), self.transport.get_history());
-        if let Some((_, task)) = current.take_if(|(connection, _)| connection.history != history) {
+        let current = self.connection.read().as_ref().map(|(connection, _)| connection.clone());
+        let connection = current.filter(|connection| self.is_usable(connection)).unwrap_or_else(|| self.reconnect());
+        if connection.output.get_byte_count() > MAX_QUEUED_BYTES {
+            return Err(error!(Unavailable, "{} is not reading its requests", self.address));
+        }
+        Ok(connection)
+    }
+
+    fn is_usable(&self, connection: &Connection) -> bool {
+        connection.failure.get().is_none() && connection.history == self.transport.get_history()
+    }
+
+    #[cold]
+    fn reconnect(&self) -> Arc<Connection> {
+        let (mut current, history) = (self.connection.write(), self.transport.get_history());
+        if let Some((_, task)) = current.take_if(|(connection, _)| !self.is_usable(connection)) {
             task.abort();
         }
-        if let Some((connection, _)) = &*current
-            && connection.calls.lock().failure.is_none()
-        {
-            if connection.output.get_byte_count() > MAX_QUEUED_BYTES {
-                return Err(error!(Unavailable, "{} is not reading its requests", self.address));
-            }
-            return Ok(connection.clone());
+        if let Some((connection, _)) = &*current {
+            return connection.clone();
         }
         let connection = Arc::new(Connection { history, ..Connection::default() });
         let mut task = ConnectionTask { connection: connection.clone(), address: self.address.clone(), cause: None };
@@ -228,7 +238,7 @@ impl<S: Service> Peer<S> {
             drop(task);
         });
         *current = Some((connection.clone(), handle.abort_handle()));
-        Ok(connection)
+        connection
     }
 }
 
@@ -273,7 +283,7 @@ impl Drop for ConnectionTask {
         let cause = self.cause.take().unwrap_or_else(|| error!(Unavailable, "connection closed"));
         let kind = if cause.kind == ErrorKind::Unauthorized { cause.kind } else { ErrorKind::Unavailable };
         let mut calls = self.connection.calls.lock();
-        calls.failure = Some(Error::new(kind, format!("{}: {cause}", self.address)));
+        self.connection.failure.get_or_init(|| Error::new(kind, format!("{}: {cause}", self.address)));
         calls.senders.clear();
         calls.stream_senders.clear();
     }

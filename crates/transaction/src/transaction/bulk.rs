@@ -3,7 +3,7 @@
 //! Invariant: files hold only inserts of keys that no other transaction can commit first. [`Transaction::select_tables`]
 //! enforces it. A table takes this path only if
 //! - the transaction has created it, or
-//! - it has no committed row, and the transaction has only inserted into it, with the usual locks, or
+//! - the transaction has only inserted into it, with the usual locks, or
 //! - the transaction is a task of a job, whose own commit locks the table and checks that it is empty.
 
 use smallvec::SmallVec;
@@ -25,7 +25,7 @@ pub(super) struct BulkOptions {
 }
 
 impl<S: Storage> Transaction<S> {
-    /// Commits with at least `threshold_bytes` of keys and rows in new or empty tables send those as column files.
+    /// Commits with at least `threshold_bytes` of keys and rows in tables that they only insert into send those as column files.
     pub fn set_bulk_threshold(&mut self, threshold_bytes: Option<usize>) {
         self.bulk_options.threshold_bytes = threshold_bytes;
     }
@@ -84,13 +84,14 @@ impl<S: Storage> Transaction<S> {
         {
             return Err(error!(Unsupported, "a task of job {job} has changed something other than the job's tables"));
         }
-        let request = Request::Files(FileRequest::ListEmptyTables(old_tables.into_vec()));
-        let reply = self.execute_request(Access::Independent, |_| request).await?;
-        for table in expect_reply!(reply, Reply::Tables(tables) => tables) {
+        let new_table_count = selected_tables.len();
+        for table in old_tables {
             if !self.has_matching_key(table, |written| written.replaced != Replaced::Nothing)? {
                 selected_tables.push(table);
             }
         }
+        // Other transactions cannot read an attached table until the commit is tiered, so that fold must be short.
+        let waits_for_staging = selected_tables.len() > new_table_count;
         selected_tables.sort_unstable();
         let threshold_bytes = self.bulk_options.threshold_bytes.filter(|_| self.bulk_options.task.is_none());
         if !self.has_rows_of_size(&selected_tables, threshold_bytes.unwrap_or(1))? {
@@ -100,7 +101,7 @@ impl<S: Storage> Transaction<S> {
             CatalogChange::PutTable(descriptor) => Some(descriptor.clone()),
             _ => None,
         });
-        let request = Request::Files(FileRequest::Begin(descriptors.collect()));
+        let request = Request::Files(FileRequest::Begin { descriptors: descriptors.collect(), waits_for_staging });
         let reply = self.execute_request(Access::Independent, |_| request).await?;
         expect_reply!(reply, Reply::Position(position) => Ok(Some((selected_tables, position.lsn))))
     }

@@ -132,6 +132,8 @@ fn a_job_appears_whole_at_its_attachment_or_leaves_no_file() {
         let file_count = if seed % 4 == 0 { 0 } else { i64::from(TASK_COUNT) * FILES_PER_TASK };
         if file_count == 0 {
             assert!(history.submit_record(Record::Commit(build_commit(transaction, JobChange::Abort(job)))));
+            let second_abort = Record::Commit(build_commit(history.begin_transaction(), JobChange::Abort(job)));
+            assert!(matches!(history.validate_record(&second_abort), ValidationOutcome::Abort(..)));
         } else {
             let source = FileSource::Job { job, task_count: TASK_COUNT };
             let commit = build_commit(transaction, JobChange::Attach { source, tables: vec![TABLE] });

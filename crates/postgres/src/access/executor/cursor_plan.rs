@@ -10,7 +10,7 @@ use crate::pg::ffi;
 pub const OFFLOAD_SCAN_NAME: &CStr = c"QueryServer";
 
 /// Must run before the executor of a cursor starts.
-pub(super) unsafe fn remove_offload_if_updatable(query: &mut pg_sys::QueryDesc) {
+pub unsafe fn remove_offload_if_updatable(query: &mut pg_sys::QueryDesc) {
     let root = (*query.plannedstmt).planTree;
     if (*root).type_ == NodeTag::T_CustomScan
         && CStr::from_ptr((*(*root.cast::<pg_sys::CustomScan>()).methods).CustomName) == OFFLOAD_SCAN_NAME

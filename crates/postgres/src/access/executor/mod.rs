@@ -1,18 +1,15 @@
-//! Executor hooks. They register snapshots, tell scans what their plan needs, and check buffered inserts before anything
-//! could show that a duplicate was accepted.
+//! Tracks the running statements, and adapts PostgreSQL's executor to storage. `hooks::executor` calls these modules.
 
-mod cursor_plan;
-mod hints;
-mod notices;
-mod past_position;
-mod result_rows;
-mod reuse;
+pub mod cursor_plan;
+pub mod hints;
+pub mod notices;
+pub mod past_position;
+pub mod result_rows;
+pub mod reuse;
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int};
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::ffi::c_int;
 
-use pgrx::pg_guard;
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 use waterline_transaction::LockMode;
@@ -21,36 +18,14 @@ pub use self::cursor_plan::OFFLOAD_SCAN_NAME;
 pub use self::notices::prepare_notice;
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::{forbid_reuse, get_catalog_version};
-use crate::access::{ctid, sequence, table};
-use crate::ddl;
+use crate::access::{sequence, table};
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
-use crate::pg::settings::ReadLsnScope;
-use crate::session::pool;
-use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
-use crate::transaction::catalog::local_snapshots;
-use crate::transaction::waits::table_waits;
-use crate::transaction::{self, handle, parallel, snapshot, speculation};
-
-static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
-static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
-static NEXT_FINISH_HOOK: BackendLocal<Cell<pg_sys::ExecutorFinish_hook_type>> = BackendLocal::new(Cell::new(None));
-static NEXT_END_HOOK: BackendLocal<Cell<pg_sys::ExecutorEnd_hook_type>> = BackendLocal::new(Cell::new(None));
-static NEXT_UTILITY_HOOK: BackendLocal<Cell<pg_sys::ProcessUtility_hook_type>> = BackendLocal::new(Cell::new(None));
+use crate::transaction::{self};
 
 /// The number of queries that are running inside one another.
 static QUERY_DEPTH: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
 static STATEMENT_KIND: BackendLocal<Cell<StatementKind>> = BackendLocal::new(Cell::new(StatementKind::Utility));
-
-pub unsafe fn install_hooks() {
-    NEXT_START_HOOK.set((&raw mut pg_sys::ExecutorStart_hook).replace(Some(start_query)));
-    NEXT_RUN_HOOK.set((&raw mut pg_sys::ExecutorRun_hook).replace(Some(run_query)));
-    NEXT_FINISH_HOOK.set((&raw mut pg_sys::ExecutorFinish_hook).replace(Some(finish_query)));
-    NEXT_END_HOOK.set((&raw mut pg_sys::ExecutorEnd_hook).replace(Some(end_query)));
-    NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
-    reuse::install_hooks();
-    notices::install_plugin();
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum StatementKind {
@@ -67,7 +42,7 @@ pub enum StatementKind {
 }
 
 impl StatementKind {
-    unsafe fn from_query(query: *mut QueryDesc, max_row_count: u64) -> Self {
+    pub unsafe fn from_query(query: *mut QueryDesc, max_row_count: u64) -> Self {
         let statement = &*(*query).plannedstmt;
         if max_row_count != 0 && statement.commandType == pg_sys::CmdType::CMD_SELECT {
             return Self::PartialQuery;
@@ -95,6 +70,10 @@ pub unsafe fn get_conflict_mode(statement: &pg_sys::ModifyTableState) -> Option<
     Some(if updates_at_once { mode } else { mode.to_lock_only() })
 }
 
+pub fn get_query_depth() -> u32 {
+    QUERY_DEPTH.get()
+}
+
 /// Returns the kind of the innermost running statement.
 pub fn get_statement_kind() -> StatementKind {
     STATEMENT_KIND.get()
@@ -113,14 +92,14 @@ pub unsafe fn assigns_key_column(statement: &pg_sys::ModifyTableState) -> bool {
 }
 
 /// Marks a statement as the innermost one until it is dropped.
-struct StatementScope {
+pub struct StatementScope {
     outer_kind: StatementKind,
     outer_depth: u32,
     _locked_row: table::LockedRowScope,
 }
 
 impl StatementScope {
-    unsafe fn enter(kind: StatementKind) -> Self {
+    pub unsafe fn enter(kind: StatementKind) -> Self {
         sequence::invalidate_cluster_state();
         let outer_depth = QUERY_DEPTH.replace(QUERY_DEPTH.get() + u32::from(kind != StatementKind::Utility));
         Self { outer_kind: STATEMENT_KIND.replace(kind), outer_depth, _locked_row: table::LockedRowScope::enter() }
@@ -131,35 +110,6 @@ impl Drop for StatementScope {
     fn drop(&mut self) {
         STATEMENT_KIND.set(self.outer_kind);
         QUERY_DEPTH.set(self.outer_depth);
-    }
-}
-
-/// Runs a step of a statement, and checks its inserts unless a later check is indistinguishable.
-///
-/// Inside a function the outer statement checks them, unless an exception handler could catch the error in between.
-/// A speculation leaves them to its validation, which precedes its output. `query` is null for a utility statement.
-unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step: impl FnOnce()) {
-    let scopes = (
-        StatementScope::enter(kind),
-        ReadLsnScope::follow_setting(),
-        sequence::StatementScope::enter(query.as_ref().map(|query| &*query.plannedstmt)),
-    );
-    let result = catch_unwind(AssertUnwindSafe(step));
-    drop(scopes);
-    if let Err(panic) = result {
-        // A heap would have reported an earlier duplicate instead of this error.
-        if is_statement_error(&*panic) {
-            prepare_side_effect(SideEffect::Ordered);
-        }
-        resume_unwind(panic);
-    }
-    pool::check_changed_settings();
-    let defers_checks = || {
-        transaction::with_active(|transaction| transaction.can_defer_checks()) == Some(true)
-            || query.as_ref().is_some_and(|query| pool::checks::try_defer_checks(query))
-    };
-    if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 && !defers_checks() {
-        prepare_side_effect(SideEffect::Ordered);
     }
 }
 
@@ -176,160 +126,4 @@ pub fn is_statement_error(error: &dyn std::any::Any) -> bool {
     // The checks themselves may have reached `lock_timeout`.
     let may_be_timeout = &sqlstate == b"55P03" && transaction::can_checks_time_out();
     !may_be_timeout && !matches!(&sqlstate[..2], b"08" | b"40" | b"53" | b"57" | b"58" | b"XX")
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
-    let _read_lsn = ReadLsnScope::follow_setting();
-    ddl::check_lease(std::ptr::null());
-    local_snapshots::align_cached_plan(&mut *query);
-    // Compiled expressions call built-in functions by symbol, which would bypass the wrappers of `builtin`.
-    (*(*query).plannedstmt).jitFlags = 0;
-    speculation::begin_statement(&*(*query).plannedstmt);
-    let is_explain_only = flags as u32 & pg_sys::EXEC_FLAG_EXPLAIN_ONLY != 0;
-    let is_cursor = pg_sys::ActivePortal
-        .as_ref()
-        .is_some_and(|portal| portal.status == pg_sys::PortalStatus::PORTAL_DEFINED && *portal.name != 0);
-    if is_cursor {
-        cursor_plan::remove_offload_if_updatable(&mut *query);
-    }
-    let may_reuse = !is_explain_only && !is_cursor && NEXT_START_HOOK.get().is_none() && NEXT_END_HOOK.get().is_none();
-    let scope = StatementScope::enter(StatementKind::Query);
-    match NEXT_START_HOOK.get() {
-        _ if may_reuse => reuse::start_executor(query, flags),
-        Some(hook) => ffi::call_guarded!(hook(query, flags)),
-        None => pg_sys::standard_ExecutorStart(query, flags),
-    }
-    drop(scope);
-    past_position::start_query(query);
-    if is_explain_only {
-        return;
-    }
-    if ctid::reads_identifiers((*query).plannedstmt) {
-        handle::expose_identifiers();
-    }
-    ddl::check_query_locks(&*(*query).plannedstmt);
-    // A nested query may share its snapshot with a scan that has begun.
-    if QUERY_DEPTH.get() == 0 {
-        snapshot::align_query_snapshot(&*query);
-    }
-    snapshot::register_query((*query).snapshot, is_cursor);
-    speculation::check_result_relations((*query).estate);
-    if !may_reuse {
-        hints::annotate_plan(query, flags, is_cursor);
-    }
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
-    past_position::end_query(query);
-    match NEXT_END_HOOK.get() {
-        Some(hook) => ffi::call_guarded!(hook(query)),
-        None => reuse::end_executor(query),
-    }
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
-    ddl::check_lease(std::ptr::null());
-    // A suspended portal resumes without `start_query`.
-    pool::interrupts::check_statement_start(std::ptr::null());
-    ddl::locks::advisory::record_query();
-    let _interceptor = result_rows::RowInterceptor::install((*query).dest);
-    run_statement_step(StatementKind::from_query(query, row_count), query, || {
-        past_position::run_query(query, || {
-            parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {
-                Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
-                None => pg_sys::standard_ExecutorRun(query, direction, row_count),
-            })
-        });
-    });
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn finish_query(query: *mut QueryDesc) {
-    run_statement_step(StatementKind::Query, query, || match NEXT_FINISH_HOOK.get() {
-        Some(hook) => ffi::call_guarded!(hook(query)),
-        None => pg_sys::standard_ExecutorFinish(query),
-    });
-}
-
-/// DDL also waits on other nodes, where no snapshot would get a position. So those that may read afterwards get one first: the
-/// snapshots of enclosing statements, and that of `statement` if it runs a query or a user's expression.
-unsafe fn prepare_utility_waits(statement: *mut pg_sys::Node, context: pg_sys::ProcessUtilityContext::Type) {
-    use pg_sys::NodeTag::{T_AlterDomainStmt, T_AlterTableStmt, T_LockStmt, T_RefreshMatViewStmt, T_TruncateStmt};
-    use pg_sys::ProcessUtilityContext::{PROCESS_UTILITY_SUBCOMMAND, PROCESS_UTILITY_TOPLEVEL};
-    let tag = (*statement).type_;
-    let may_read_after_wait = match context {
-        PROCESS_UTILITY_TOPLEVEL => matches!(tag, T_AlterDomainStmt | T_AlterTableStmt | T_RefreshMatViewStmt),
-        PROCESS_UTILITY_SUBCOMMAND => false,
-        _ => {
-            matches!(tag, T_LockStmt | T_TruncateStmt)
-                || pg_sys::GetCommandLogLevel(statement) == pg_sys::LogStmtLevel::LOGSTMT_DDL
-        }
-    };
-    if may_read_after_wait && table_waits::is_client_backend() {
-        prepare_wait();
-    }
-}
-
-#[pg_guard]
-#[allow(clippy::too_many_arguments)]
-unsafe extern "C-unwind" fn run_utility(
-    statement: *mut pg_sys::PlannedStmt,
-    text: *const c_char,
-    is_read_only_tree: bool,
-    context: pg_sys::ProcessUtilityContext::Type,
-    parameters: pg_sys::ParamListInfo,
-    environment: *mut pg_sys::QueryEnvironment,
-    destination: *mut pg_sys::DestReceiver,
-    completion: *mut pg_sys::QueryCompletion,
-) {
-    let run_statement = |plan, is_read_only, context| match NEXT_UTILITY_HOOK.get() {
-        Some(hook) => ffi::call_guarded!(hook(
-            plan,
-            text,
-            is_read_only,
-            context,
-            parameters,
-            environment,
-            destination,
-            completion
-        )),
-        None => pg_sys::standard_ProcessUtility(
-            plan,
-            text,
-            is_read_only,
-            context,
-            parameters,
-            environment,
-            destination,
-            completion,
-        ),
-    };
-    let _read_lsn = ReadLsnScope::follow_setting();
-    ddl::check_lease((*statement).utilityStmt);
-    speculation::begin_statement(&*statement);
-    pool::prepare_utility(&*statement, text);
-    prepare_side_effect(SideEffect::Ordered);
-    match (*(*statement).utilityStmt).type_ {
-        pg_sys::NodeTag::T_ConstraintsSetStmt => table::record_constraint_setting(),
-        pg_sys::NodeTag::T_CopyStmt if (*(*statement).utilityStmt.cast::<pg_sys::CopyStmt>()).is_from => {
-            snapshot::prepare_copy()
-        }
-        _ => {}
-    }
-    // In an aborted transaction the failed statement's snapshot is still active.
-    if pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {
-        snapshot::register_query(pg_sys::GetActiveSnapshot(), false);
-    }
-    prepare_utility_waits((*statement).utilityStmt, context);
-    let _suspension = past_position::suspend_for_validation((*statement).utilityStmt);
-    run_statement_step(StatementKind::Utility, std::ptr::null(), || {
-        if !sequence::run_copy(statement, text, environment, completion) {
-            sequence::track_added_identities((*statement).utilityStmt, || {
-                ddl::run_utility(statement, is_read_only_tree, context, run_statement);
-            });
-        }
-    });
 }

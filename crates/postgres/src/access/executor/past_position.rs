@@ -13,20 +13,20 @@ use crate::pg::settings;
 static START_LSNS: BackendLocal<RefCell<BTreeMap<usize, Lsn>>> = BackendLocal::new(RefCell::new(BTreeMap::new()));
 
 #[inline]
-pub(super) fn start_query(query: *mut QueryDesc) {
+pub fn start_query(query: *mut QueryDesc) {
     // A query that failed has not ended, and another can have its address.
     end_query(query);
     START_LSNS.borrow_mut().extend(settings::get_read_lsn().map(|lsn| (query.addr(), lsn)));
 }
 
 #[inline]
-pub(super) fn end_query(query: *mut QueryDesc) {
+pub fn end_query(query: *mut QueryDesc) {
     START_LSNS.borrow_mut().remove(&query.addr());
 }
 
 /// Calls `run` with the value under which `query` was planned and started, since a cursor can outlive it.
 #[inline]
-pub(super) unsafe fn run_query(query: *mut QueryDesc, run: impl FnOnce()) {
+pub unsafe fn run_query(query: *mut QueryDesc, run: impl FnOnce()) {
     let lsn = START_LSNS.borrow().get(&query.addr()).copied();
     let run = || {
         let _scope = settings::ReadLsnScope::keep_value();
@@ -36,7 +36,7 @@ pub(super) unsafe fn run_query(query: *mut QueryDesc, run: impl FnOnce()) {
 }
 
 /// The statements that check a constraint or a partition bound, or rewrite a table, need its current rows.
-pub(super) unsafe fn suspend_for_validation(statement: *mut pg_sys::Node) -> Option<settings::ReadLsnSuspension> {
+pub unsafe fn suspend_for_validation(statement: *mut pg_sys::Node) -> Option<settings::ReadLsnSuspension> {
     matches!(
         (*statement).type_,
         NodeTag::T_AlterTableStmt

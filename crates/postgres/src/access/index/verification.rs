@@ -13,10 +13,10 @@ use super::layout::{IndexKind, IndexLayout};
 use super::reverse_entries::{build_reverse_key, build_reverse_row};
 use crate::access::relation;
 use crate::access::scan::RowReader;
-use crate::ddl;
 use crate::pg::error::Report;
 use crate::pg::ffi::get_attributes;
 use crate::transaction::catalog::OpenRelation;
+use crate::transaction::catalog::progress::get_schema_lsn;
 use crate::transaction::{past, snapshot};
 
 /// `pg_use_reserved_connections`, a predefined role that has no privilege on any object.
@@ -72,7 +72,7 @@ unsafe fn resolve_snapshot(table: Relation, index: Relation) -> Option<Snapshot>
     let is_usable =
         (*(*index).rd_index).indisvalid && [table, index].iter().all(|&each| past::exists_at(each, snapshot.lsn));
     let has_same_input_types = || {
-        snapshot.lsn >= ddl::get_schema_lsn()
+        snapshot.lsn >= get_schema_lsn()
             || list_input_types(table, index).into_iter().all(|oid| past::has_same_type_definition(oid, snapshot.lsn))
     };
     (is_usable && has_same_input_types()).then_some(snapshot)

@@ -109,12 +109,25 @@ pub unsafe fn install_lock_lookahead(
     }
 }
 
+/// The planner often expects one row for a prefix of a composite key. A statement with subplans ignores that estimate, since its scan
+/// does not lock ahead by itself and its executor is not reused anyway.
+unsafe fn may_return_many_rows(node: *mut PlanState) -> bool {
+    let is_key_range_scan = |scan: &pg_sys::IndexScanState| {
+        let index = &*(*scan.iss_RelationDesc).rd_index;
+        index.indisprimary && scan.iss_NumScanKeys < i32::from(index.indnkeyatts)
+    };
+    (*(*node).plan).plan_rows >= 2.0
+        || !(*(*node).state).es_subplanstates.is_null()
+            && (*node).type_ == NodeTag::T_IndexScanState
+            && is_key_range_scan(&*node.cast())
+}
+
 unsafe fn install_lookahead(
     node: *mut PlanState,
     tables: impl Iterator<Item = pg_sys::Relation> + Clone,
     get_purpose: impl FnOnce(&mut PostponedCalls) -> Option<Purpose>,
 ) -> Option<*mut InputLookahead> {
-    if (*(*node).plan).plan_rows < 2.0
+    if !may_return_many_rows(node)
         || !settings::is_input_lookahead_enabled()
         || !tables.clone().all(|table| relation::is_stored(table))
     {

@@ -11,6 +11,7 @@ mod merge;
 mod plain_triggers;
 mod probes;
 mod reader;
+mod short_ranges;
 mod sorted_rows;
 mod state;
 mod waits;
@@ -152,7 +153,7 @@ impl SlotScan {
         let is_long = hints.expected_row_count.is_none() && !keys.are_points;
         let has_filters = is_long && self.index.is_none() && !hints.node.is_null();
         let mut pending_parameters = filters::PendingParameters::default();
-        let options = ScanOptions {
+        let mut options = ScanOptions {
             direction,
             columns,
             row_count_hint: hints.expected_row_count,
@@ -170,6 +171,16 @@ impl SlotScan {
         }
         if !pending_parameters.is_empty() && !hints.can_reverse {
             self.keys = keys.clone();
+        }
+        // SERIALIZABLE would validate each point, and a scan that locks its rows has to reach their owners anyway.
+        if let (None, None, true) = (&self.index, options.shared_id, hints.skips_handles)
+            && let Some(row_count) = &mut options.row_count_hint
+            && pg_sys::XactIsoLevel != pg_sys::XACT_SERIALIZABLE as i32
+            && let Some(points) = short_ranges::try_expand_range(&self.layout, &keys)
+        {
+            // One request reads all points, as it would read the range, however few of them have a row.
+            *row_count = points.ranges.len() as u32;
+            keys = points;
         }
         let is_bulk = self.is_exact && !(keys.are_points && keys.ranges.len() <= 1);
         let lookahead = hints.locking.filter(|_| is_bulk).and_then(|locking| Lookahead::new(hints.node, locking));

@@ -1,7 +1,7 @@
 //! Sequences that all compute nodes share.
 //!
 //! The log holds the state of each sequence, under its relfilenumber, and its leader grants the values: to each
-//! statement with CACHE 1 ([`ordered`]), and otherwise in durable ranges to each node ([`ranges`]).
+//! statement with CACHE 1 ([`ordered`]), and otherwise in durable ranges to each node (`catalog::sequence_ranges`).
 //!
 //! PostgreSQL has no hook for sequences, so this module replaces the built-in functions. A temporary sequence, and one
 //! whose storage the current transaction created, is visible to one session only and stays with PostgreSQL's own code.
@@ -12,7 +12,6 @@ mod keys;
 mod lock_order;
 mod ordered;
 mod page;
-mod ranges;
 mod scans;
 mod unchecked;
 
@@ -31,10 +30,8 @@ pub use self::added_identity::track_added_identities;
 pub use self::identity::{replace_identity_values, run_copy};
 pub use self::keys::{get_volatile_default_columns, is_generated_key};
 pub use self::lock_order::record_key_share_lock;
-pub use self::ordered::{StatementScope, queue_returns, require_checks};
+pub use self::ordered::{StatementScope, require_checks};
 pub use self::page::{create_page, invalidate_cluster_state, read_page, refresh_page};
-pub use self::ranges::RangeCache;
-use self::ranges::Refill;
 pub use self::scans::install_scan_refresh;
 pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
 use crate::ddl::locks::HeldLock;
@@ -44,6 +41,7 @@ use crate::pg::error::{OrRaise, Report, raise_error};
 use crate::pg::ffi::{call_guarded, get_relation_name, iter_pointers};
 use crate::pg::local::BackendLocal;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
+use crate::transaction::catalog::sequence_ranges::Refill;
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::{OpenRelation, get_form, has_new_storage, store};
 

@@ -23,6 +23,7 @@ use crate::pg::error::raise_error;
 use crate::pg::local::BackendLocal;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::catalog::store;
+use crate::transaction::speculation::{PENDING_RETURNS, queue_returns};
 use crate::transaction::waits::queue_waits;
 use crate::transaction::{self, lock_releases, speculation};
 
@@ -78,8 +79,6 @@ static STATEMENT_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0)
 /// Empty outside a statement.
 static RANGES: BackendLocal<RefCell<BTreeMap<SequenceId, HeldRange>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
-/// These are sent with the next request, or when the outermost statement ends.
-static PENDING_RETURNS: BackendLocal<RefCell<Vec<SequenceReturn>>> = BackendLocal::new(RefCell::new(Vec::new()));
 /// A key that is not generated may be unchecked.
 static ARE_CHECKS_REQUIRED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
@@ -249,15 +248,6 @@ fn call_leader(request: Option<SequenceRequest>) -> Result<Option<SequenceGrant>
     // SAFETY: only a backend's main thread takes and returns values.
     unsafe {
         store::try_run_separately(|storage| block_on(storage.take_sequence_values(PENDING_RETURNS.take(), request)))
-    }
-}
-
-/// Each of `returns` replaces a queued one for the same grant, whose values it must include.
-pub fn queue_returns(returns: impl IntoIterator<Item = SequenceReturn>) {
-    let mut pending_returns = PENDING_RETURNS.borrow_mut();
-    for unused in returns {
-        pending_returns.retain(|pending| pending.last_grant != unused.last_grant);
-        pending_returns.push(unused);
     }
 }
 

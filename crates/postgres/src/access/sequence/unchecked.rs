@@ -72,7 +72,7 @@ pub fn restore_values_before_duplicate() {
             ValueSource::NodeRange { sequence, value, grant_lsn } => {
                 speculation::return_sequence_value(sequence, value, grant_lsn)
             }
-            ValueSource::StatementRange(unused) => ordered::queue_returns([unused]),
+            ValueSource::StatementRange(unused) => speculation::queue_returns([unused]),
         }
         super::set_session_values(call.old_values);
     }

@@ -13,6 +13,7 @@ mod moves;
 mod relocation;
 mod row_id;
 mod scan;
+mod size_estimate;
 mod storage;
 mod wide_values;
 
@@ -90,7 +91,7 @@ pub fn initialize_routine() {
         relation_size: Some(storage::get_size),
         relation_needs_toast_table: Some(storage::needs_toast_table),
         relation_fetch_toast_slice: Some(wide_values::fetch_value_slice),
-        relation_estimate_size: Some(crate::hooks::planner::estimate_table_size),
+        relation_estimate_size: Some(size_estimate::estimate_table_size),
         ..TableAmRoutine::default()
     }));
 }

@@ -3,7 +3,6 @@
 //! A process can open only one database, so the launcher starts a short-lived worker for each run of history entries
 //! of one database. Usually it finds nothing to do: the committing node has already applied its entry here.
 
-use std::ffi::{CStr, c_char};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -15,13 +14,17 @@ use waterline_types::process_name::get_node_name;
 use waterline_types::{Lsn, Record, Result, error};
 
 use super::{build_checks, descriptor_upgrade, fixed_catalog};
-use crate::ddl::peers::{liveness, nodes};
+use crate::ddl::history::{self, HistoryEntry};
+use crate::ddl::peers::liveness;
+use crate::ddl::release;
 use crate::ddl::statements::databases::TEMPLATE0_OID;
 use crate::ddl::{apply, locks};
+use crate::pg::workers::{describe_process, wait_for_latch};
 use crate::transaction::catalog::shared::{get_state, request_rebuild};
-use crate::transaction::catalog::store::{self, HistoryEntry, try_run_separately};
-use crate::transaction::catalog::{object_ids, progress};
+use crate::transaction::catalog::store::{self, try_run_separately};
+use crate::transaction::catalog::{nodes, object_ids};
 use crate::transaction::gateway;
+use crate::transaction::waits::local_waits::get_blocking_pids;
 
 /// The supervisor reads these two files in the data directory.
 const READY_FILE: &str = "waterline.ready";
@@ -52,33 +55,10 @@ struct Task {
     version: u64,
 }
 
-pub fn describe_process(name: &CStr, function: &CStr) -> pg_sys::BackgroundWorker {
-    let copy_name = |target: &mut [c_char], name: &CStr| {
-        target.iter_mut().zip(name.to_bytes()).for_each(|(target, &byte)| *target = byte as c_char);
-    };
-    let mut process = pg_sys::BackgroundWorker {
-        bgw_flags: (pg_sys::BGWORKER_SHMEM_ACCESS | pg_sys::BGWORKER_BACKEND_DATABASE_CONNECTION) as i32,
-        bgw_start_time: pg_sys::BgWorkerStartTime::BgWorkerStart_RecoveryFinished,
-        bgw_restart_time: pg_sys::BGW_NEVER_RESTART,
-        ..Default::default()
-    };
-    copy_name(&mut process.bgw_name, name);
-    copy_name(&mut process.bgw_library_name, c"libwaterline");
-    copy_name(&mut process.bgw_function_name, function);
-    process
-}
-
 pub unsafe fn register() {
     let mut launcher = describe_process(c"waterline catalog launcher", c"waterline_run_catalog_launcher");
     launcher.bgw_restart_time = 1;
     pg_sys::RegisterBackgroundWorker(&mut launcher);
-}
-
-pub unsafe fn wait_for_latch(timeout: Duration) {
-    let events = pg_sys::WL_LATCH_SET | pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
-    pg_sys::WaitLatch(pg_sys::MyLatch, events as i32, timeout.as_millis() as i64, pg_sys::PG_WAIT_EXTENSION);
-    pg_sys::ResetLatch(pg_sys::MyLatch);
-    pgrx::check_for_interrupts!();
 }
 
 struct Launcher {
@@ -157,7 +137,7 @@ impl Launcher {
             state.mark_visible(version, position.schema_lsn);
         }
         membership_result?;
-        state.missed_locks.try_clear()
+        locks::missed::try_clear()
     }
 
     unsafe fn check_membership(&mut self) -> Result<()> {
@@ -242,7 +222,7 @@ impl Launcher {
     unsafe fn apply_history(&mut self, next_version: u64, version: u64, lsn: Lsn) -> Result<()> {
         for _ in 0..MAX_APPLY_ATTEMPTS {
             // Reading the entry again tells a failure of storage from one of the entry.
-            let Some(entry) = try_run_separately(|storage| store::read_entry(storage, next_version, lsn))? else {
+            let Some(entry) = try_run_separately(|storage| history::read_entry(storage, next_version, lsn))? else {
                 break;
             };
             if get_state().get_applied_version() < next_version {
@@ -276,7 +256,7 @@ impl Launcher {
                 // The change's own transaction waits for the other nodes, for a bounded time, before it commits locally.
                 let committer_pid = get_state().committer_pid.load(Ordering::SeqCst);
                 let is_terminable = |&blocking_pid: &i32| blocking_pid > 0 && blocking_pid != committer_pid;
-                for blocking_pid in locks::get_blocking_pids(pid).into_iter().filter(is_terminable) {
+                for blocking_pid in get_blocking_pids(pid).into_iter().filter(is_terminable) {
                     pgrx::log!("terminating process {blocking_pid}, which blocks a committed schema change");
                     match blocking_pid {
                         FIRST_SESSION_NUMBER.. => drop(gateway::send_request(SessionRequest::Terminate(blocking_pid))),
@@ -341,7 +321,7 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
             });
             let changes = rows.into_iter().map(|(_, row)| row.change).collect();
             apply::apply_changes(&HistoryEntry { changes, ..HistoryEntry::default() });
-            progress::advance_at_commit(task.version, Lsn::ZERO);
+            release::advance_at_commit(task.version, Lsn::ZERO);
         });
     }
     for version in get_state().get_applied_version() + 1..=task.version {

@@ -4,7 +4,6 @@ pub mod build_checks;
 mod descriptor_upgrade;
 pub mod fixed_catalog;
 pub mod launcher;
-pub mod lease_checks;
 pub mod memberships;
 pub mod sql_types;
 pub mod temporary_children;
@@ -19,15 +18,17 @@ use std::sync::atomic::Ordering;
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_database, Oid};
 use waterline_types::{Lsn, error};
 
+use crate::ddl::history::{self, HistoryEntry};
 use crate::ddl::locks::APPLY_LOCK;
 use crate::ddl::locks::order::acquire_locks;
+use crate::ddl::release;
 use crate::ddl::statements::databases;
 use crate::ddl::statements::type_changes::check_temporary_values;
 use crate::ddl::statistics;
 use crate::pg::ffi::with_temporary_context;
 use crate::transaction::catalog::shared::get_state;
-use crate::transaction::catalog::store::{self, HistoryEntry};
-use crate::transaction::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange, get_form, progress};
+use crate::transaction::catalog::store;
+use crate::transaction::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange, get_form};
 
 /// Applies the entry `version`, which is visible at `lsn`, in the current transaction. Returns false if the entry
 /// belongs to another database.
@@ -39,7 +40,7 @@ pub unsafe fn apply_entry(version: u64, lsn: Lsn, is_last_at_lsn: bool) -> bool 
         return true;
     }
     let entry = store::run_separately(|storage| {
-        store::read_entry(storage, version, lsn)?
+        history::read_entry(storage, version, lsn)?
             .ok_or_else(|| error!(Unavailable, "history entry {version} is not stored"))
     });
     if entry.database != pg_sys::MyDatabaseId.to_u32() {
@@ -47,7 +48,7 @@ pub unsafe fn apply_entry(version: u64, lsn: Lsn, is_last_at_lsn: bool) -> bool 
     }
     assert_eq!(state.applied_version.load(Ordering::SeqCst) + 1, version, "history entries apply in order");
     apply_changes(&entry);
-    progress::advance_at_commit(version, if is_last_at_lsn { lsn } else { Lsn::ZERO });
+    release::advance_at_commit(version, if is_last_at_lsn { lsn } else { Lsn::ZERO });
     true
 }
 

@@ -24,10 +24,10 @@ use crate::pg::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
-use crate::session::pool::interrupts::with_statement_timeout;
 use crate::transaction;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
 use crate::transaction::catalog::store::{self, Storage};
+use crate::transaction::interrupts::with_statement_timeout;
 
 /// The OID and the C symbol of each function. The symbol says what the function does.
 const FUNCTIONS: [(u32, &CStr); 21] = [

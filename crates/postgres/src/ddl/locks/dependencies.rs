@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use pgrx::pg_sys::{self, Oid};
 
 use crate::ddl::locks::{self, HeldLock};
-use crate::pg::ffi::get_attributes;
 use crate::pg::local::BackendLocal;
-use crate::transaction::catalog::{self, FIRST_USER_OID, OpenRelation};
+use crate::transaction::catalog::nested_types::list_nested_types;
+use crate::transaction::catalog::{self, OpenRelation};
 
 /// The catalogs and OIDs of the created or altered objects whose dependencies have not been read yet.
 static CHANGED_OBJECTS: BackendLocal<RefCell<Vec<(Oid, Oid)>>> = BackendLocal::new(RefCell::new(Vec::new()));
@@ -44,28 +44,6 @@ pub unsafe fn list_locks() -> Vec<HeldLock> {
     locks.retain(|lock| lock.get_relation_oid().is_none_or(|oid| REFERENCED_RELATIONS.borrow().contains(&oid)));
     locks.retain(|lock| lock.is_visible_to_peers());
     locks
-}
-
-/// Adds `type_oid` and the types inside it, unless they are built in.
-pub unsafe fn add_nested_types(type_oid: Oid, types: &mut BTreeSet<u32>) {
-    if type_oid.to_u32() < FIRST_USER_OID || !types.insert(type_oid.into()) {
-        return;
-    }
-    let getters =
-        [pg_sys::get_element_type, pg_sys::getBaseType, pg_sys::get_range_subtype, pg_sys::get_multirange_range];
-    getters.into_iter().for_each(|get_inner_type| add_nested_types(get_inner_type(type_oid), types));
-    if pg_sys::get_typtype(type_oid) as u8 == pg_sys::TYPTYPE_COMPOSITE {
-        let columns = get_attributes(pg_sys::lookup_rowtype_tupdesc_copy(type_oid, -1));
-        columns.iter().for_each(|column| add_nested_types(column.atttypid, types));
-    }
-}
-
-/// Returns the types of the columns of `relation` and the types inside them, unless they are built in.
-pub unsafe fn list_nested_types(relation: pg_sys::Relation) -> BTreeSet<u32> {
-    let mut types = BTreeSet::new();
-    let column_types: Vec<_> = get_attributes((*relation).rd_att).iter().map(|column| column.atttypid).collect();
-    column_types.into_iter().for_each(|oid| add_nested_types(oid, &mut types));
-    types
 }
 
 /// A stored value has the attributes of a composite type and the label of an enum. DDL on those types looks for the

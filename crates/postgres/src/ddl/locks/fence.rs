@@ -21,6 +21,7 @@ use crate::pg::local::BackendLocal;
 use crate::pg::settings;
 use crate::transaction::catalog::store::{self, LOCKS};
 use crate::transaction::catalog::{OpenRelation, get_form, has_new_storage, to_string};
+use crate::transaction::waits::local_waits::get_blocking_pids;
 use crate::transaction::{self, snapshot};
 
 const FIRST_QUEUE_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -108,9 +109,9 @@ pub unsafe fn lock_relation(oid: Oid, kind: LockKind, mode: LockMode, wait_polic
 /// Returns whether DDL on this node waits for the current transaction, or may do so for `oid` after its current wait.
 unsafe fn may_block_queued_statement(oid: Oid) -> bool {
     let holds_lock = pg_sys::CheckRelationOidLockedByMe(oid, pg_sys::AccessShareLock as i32, true);
-    locks::list_ddl_waiters().into_iter().any(|(pid, relation)| {
-        holds_lock && relation != oid || locks::get_blocking_pids(pid).contains(&{ pg_sys::MyProcPid })
-    })
+    locks::list_ddl_waiters()
+        .into_iter()
+        .any(|(pid, relation)| holds_lock && relation != oid || get_blocking_pids(pid).contains(&{ pg_sys::MyProcPid }))
 }
 
 /// Must run before `relation` is scanned. If the scan is part of DDL that excludes writers, excludes them on all

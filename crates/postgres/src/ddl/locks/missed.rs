@@ -11,7 +11,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use pgrx::pg_sys;
@@ -30,14 +29,6 @@ use crate::transaction::catalog::freshness;
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::store::{self, LOCKS};
 use crate::transaction::{self, lock_releases, parallel, snapshot};
-
-/// All zeros is the initial state, in which locks may have been missed.
-pub struct MissedLocks {
-    /// Counts the events after which the node may lack a lock.
-    event_count: AtomicU64,
-    /// Exceeds `event_count` once the transactions that held locks at the last event have ended.
-    cleared_count: AtomicU64,
-}
 
 /// The locks that the current transaction has requested from storage.
 static STORED_LOCKS: BackendLocal<RefCell<BTreeSet<HeldLock>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
@@ -65,40 +56,29 @@ fn list_storage_locks(lock: &HeldLock) -> impl Iterator<Item = (LockMode, Bytes)
     [(mode, encode_key(0))].into_iter().chain(second_lock)
 }
 
-impl MissedLocks {
-    pub fn record_event(&self) {
-        self.event_count.fetch_add(1, SeqCst);
-        transaction::block_locks::get_table().begin_lock_generation();
+/// Makes the locks of DML local again if no transaction holds a lock that conflicts with one. The node must be registered.
+pub unsafe fn try_clear() -> Result<()> {
+    let missed_locks = &get_state().missed_locks;
+    if missed_locks.is_cleared() {
+        return Ok(());
     }
-
-    #[inline]
-    pub fn is_cleared(&self) -> bool {
-        self.cleared_count.load(SeqCst) > self.event_count.load(SeqCst)
-    }
-
-    /// Makes the locks of DML local again if no transaction holds a lock that conflicts with one. The node must be registered.
-    pub unsafe fn try_clear(&self) -> Result<()> {
-        if self.is_cleared() {
-            return Ok(());
+    let event_count = missed_locks.get_event_count();
+    let result = store::try_run_separately(|storage| {
+        block_on(storage.lock(LOCKS, &encode_shared_key(), LockMode::Update, WaitPolicy::NoWait, false))?;
+        block_on(storage.rollback())?;
+        block_on(storage.fetch_read_position())
+    });
+    match result {
+        // The node must first apply what the last holder committed.
+        Ok(position) if position.schema_lsn > get_state().freshness.get_synchronized_lsn() => {}
+        Ok(_) => {
+            lock_releases::record_release();
+            missed_locks.clear_through(event_count);
         }
-        let event_count = self.event_count.load(SeqCst);
-        let result = store::try_run_separately(|storage| {
-            block_on(storage.lock(LOCKS, &encode_shared_key(), LockMode::Update, WaitPolicy::NoWait, false))?;
-            block_on(storage.rollback())?;
-            block_on(storage.fetch_read_position())
-        });
-        match result {
-            // The node must first apply what the last holder committed.
-            Ok(position) if position.schema_lsn > get_state().freshness.get_synchronized_lsn() => {}
-            Ok(_) => {
-                lock_releases::record_release();
-                self.cleared_count.store(event_count + 1, SeqCst);
-            }
-            Err(error) if error.kind == ErrorKind::LockNotAvailable => {}
-            Err(error) => return Err(error),
-        }
-        Ok(())
+        Err(error) if error.kind == ErrorKind::LockNotAvailable => {}
+        Err(error) => return Err(error),
     }
+    Ok(())
 }
 
 pub(super) fn clear_stored_locks() {

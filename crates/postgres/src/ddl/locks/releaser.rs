@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use pgrx::{pg_guard, pg_sys};
 
-use crate::ddl;
+use crate::pg::workers;
 use crate::transaction::block_locks;
 
 /// Bounds the time until a new waiter is noticed.
@@ -20,7 +20,7 @@ unsafe extern "C" {
 }
 
 pub unsafe fn register_process() {
-    let mut process = ddl::describe_process(c"waterline lock releaser", c"waterline_release_block_locks");
+    let mut process = workers::describe_process(c"waterline lock releaser", c"waterline_release_block_locks");
     (process.bgw_flags, process.bgw_restart_time) = (pg_sys::BGWORKER_SHMEM_ACCESS as i32, 1);
     pg_sys::RegisterBackgroundWorker(&mut process);
 }
@@ -34,7 +34,11 @@ pub unsafe extern "C-unwind" fn waterline_release_block_locks(_argument: pg_sys:
     loop {
         let start_time = Instant::now();
         while start_time.elapsed() < RETENTION {
-            ddl::wait_for_latch(if block_locks::release_awaited_locks() { CONTENDED_INTERVAL } else { IDLE_INTERVAL });
+            workers::wait_for_latch(if block_locks::release_awaited_locks() {
+                CONTENDED_INTERVAL
+            } else {
+                IDLE_INTERVAL
+            });
         }
         block_locks::release_unlisted_locks();
     }

@@ -9,7 +9,7 @@ use waterline_ipc::block_on;
 use waterline_transaction::Participant;
 use waterline_types::Result;
 
-use crate::ddl::peers::nodes;
+use crate::transaction::catalog::nodes;
 use crate::transaction::catalog::store;
 
 pub struct WaitChains {

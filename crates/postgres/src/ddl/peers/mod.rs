@@ -7,7 +7,6 @@
 mod attempts;
 pub mod libpq;
 pub mod liveness;
-pub mod nodes;
 pub mod peer_session;
 mod wait_deadline;
 
@@ -23,19 +22,18 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterId, Lsn, SequenceId};
 
 use self::libpq::{Failure, PeerConnection};
-use self::nodes::Node;
 use crate::ddl::apply::temporary_dependents::StatementChanges;
+use crate::ddl::history::HistoryEntry;
 use crate::ddl::locks::{HeldLock, TopOwnerScope};
 use crate::ddl::statements::{remote_dependents, restarts};
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::local::BackendLocal;
 use crate::pg::settings;
-use crate::transaction::catalog::store::{self, HistoryEntry};
+use crate::transaction::catalog::nodes::{self, Node};
+use crate::transaction::catalog::store;
 use crate::transaction::catalog::to_string;
 
 pub const PEER_ROLE: &CStr = c"pg_waterline_peer";
-/// Marks a backend that waits for another node.
-pub const PEER_WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_MESSAGE_QUEUE_RECEIVE;
 /// The supervisor writes these two files to the data directory.
 const PASSWORD_FILE: &str = "waterline.peer_password";
 const CA_CERTIFICATE_FILE: &str = "ca.crt";
@@ -114,6 +112,11 @@ pub enum PeerRequest {
     ExtendWait {
         token: u64,
         timeout: Duration,
+    },
+    /// The check of `Begin`, for a session that takes no locks.
+    CheckIdentity {
+        cluster_id: ClusterId,
+        target_name: String,
     },
 }
 
@@ -210,6 +213,16 @@ unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
         (c"options", SESSION_OPTIONS),
     ];
     PeerConnection::connect(&parameters, Instant::now() + RESPONSE_TIMEOUT)
+}
+
+/// Runs `query` as a superuser in a new session on `node`, and returns the rows of its last statement.
+pub unsafe fn query_node(node: &Node, query: &str) -> Result<Vec<libpq::TextRow>, Failure> {
+    // Overrides what the database's owner can set.
+    const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encoding = UTF8; SET DateStyle = ISO";
+    let request =
+        PeerRequest::CheckIdentity { cluster_id: nodes::get_cluster_id().or_raise(), target_name: node.name.clone() };
+    let query = format!("{SETTINGS}; {}; {query}", build_query(&request));
+    connect(node)?.fetch_rows(&query, Instant::now() + RESPONSE_TIMEOUT)
 }
 
 impl Peer {

@@ -5,17 +5,18 @@ use std::cell::Cell;
 use pgrx::pg_sys::{self, Datum};
 use waterline_ipc::block_on;
 
-use super::{nodes, wait_deadline};
+use super::wait_deadline;
 use crate::ddl::apply;
+use crate::ddl::database_users;
 use crate::ddl::locks::order::acquire_locks;
 use crate::ddl::locks::{APPLY_LOCK, TopOwnerScope};
 use crate::ddl::peers::PeerRequest;
+use crate::ddl::release;
 use crate::pg::error::OrRaise;
 use crate::pg::ffi::get_varlena_bytes;
 use crate::pg::local::BackendLocal;
-use crate::session::databases;
 use crate::transaction::catalog::shared::get_state;
-use crate::transaction::catalog::{progress, store};
+use crate::transaction::catalog::{nodes, progress, store};
 
 /// Whether the current transaction serves another node.
 static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
@@ -83,17 +84,20 @@ unsafe fn serve_request(request: PeerRequest) {
             // requests wait until their owner has those rows.
             store::run_separately(|storage| block_on(storage.fetch_read_position()));
             if IS_ENTRY_WRITTEN.get() {
-                progress::advance_at_commit(version, lsn);
+                release::advance_at_commit(version, lsn);
             } else {
                 apply::apply_entry(version, lsn, true);
             }
         }
-        PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
-        PeerRequest::CheckTemplateIsUnused { template } => databases::lock_unused_template(template.into()),
+        PeerRequest::CheckDatabaseIsUnused { database } => database_users::check_is_unused(database.into(), "database"),
+        PeerRequest::CheckTemplateIsUnused { template } => database_users::lock_unused_template(template.into()),
         PeerRequest::CheckTemporaryDependents { changes, request_index } => {
             apply::temporary_dependents::check_statement(&changes, request_index)
         }
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
+        PeerRequest::CheckIdentity { cluster_id, target_name } => {
+            nodes::check_own_identity(cluster_id, &target_name).or_raise()
+        }
         PeerRequest::ExtendWait { token, timeout } => wait_deadline::extend_wait(token, timeout),
     }
 }

@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use pgrx::pg_sys;
 
-use super::nodes::find_peer_transaction;
 use crate::ddl::locks::wait_chains::WaitChains;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
-use crate::session::pool::interrupts::disable_timeout;
+use crate::transaction::catalog::nodes::find_peer_transaction;
 use crate::transaction::catalog::shared::{PeerTransaction, get_state};
+use crate::transaction::interrupts::disable_timeout;
 use crate::transaction::waits;
 
 const CHECK_INTERVAL_MS: c_int = 10;

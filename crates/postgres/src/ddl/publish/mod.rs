@@ -20,16 +20,18 @@ use waterline_types::{Lsn, error};
 
 use self::capture::{CapturedCatalog, RowState};
 use crate::ddl::apply::updates_in_place::UpdateInPlace;
+use crate::ddl::history::{self, HistoryEntry};
 use crate::ddl::locks::dependencies;
 use crate::ddl::locks::{self, APPLY_LOCK, HeldLock};
 use crate::ddl::peers::{self, PeerRequest};
+use crate::ddl::release;
 use crate::ddl::statements::{concurrent_index, databases, refusals, remote_dependents};
 use crate::ddl::statistics;
 use crate::pg::ffi::with_temporary_context;
 use crate::pg::local::BackendLocal;
 use crate::transaction;
 use crate::transaction::catalog::shared::get_state;
-use crate::transaction::catalog::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
+use crate::transaction::catalog::store::{self, CATALOG_ROWS, StoredRow};
 use crate::transaction::catalog::{
     self, Catalog, FIRST_USER_OID, RowChange, freshness, get_form, object_ids, progress,
 };
@@ -76,7 +78,7 @@ pub fn record_commit(lsn: Lsn) {
         let request = PeerRequest::Apply { version, lsn };
         // SAFETY: the backend is in its pre-commit callback.
         let current_nodes = unsafe { peers::broadcast_committed_change(&request, !has_only_statistics) };
-        progress::advance_at_commit(version, lsn);
+        release::advance_at_commit(version, lsn);
         CURRENT_NODES.replace((!has_only_statistics).then_some(current_nodes));
     }
 }
@@ -193,7 +195,7 @@ unsafe fn publish_changes() {
                 store::put_value(storage, CATALOG_ROWS, key, &StoredRow { database, change })?;
             }
         }
-        store::append_entry(storage, head, &entry)
+        history::append_entry(storage, head, &entry)
     });
     let is_reversible = entry.changes.iter().all(|change| change.catalog != catalog::DATABASE);
     peers::broadcast(&PeerRequest::Prepare {

@@ -9,11 +9,11 @@ use waterline_transaction::WaitPolicy;
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{adapt_reshaped_relations, force_rewrite, lock_outdated_indexes, rewrite_renamed_labels};
 use super::{database_names, databases, index_changes, partitions, queues, remote_dependents, restarts};
+use crate::ddl::database_users;
 use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::peers;
 use crate::ddl::publish::capture;
 use crate::pg::ffi::{iter_oids, iter_pointers};
-use crate::session;
 use crate::transaction::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 
 /// The name that the bootstrap script gives to PostgreSQL's own heap.
@@ -60,7 +60,7 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
         NodeTag::T_DropdbStmt => {
             let drop = &*statement.cast::<pg_sys::DropdbStmt>();
             let is_forced = find_option(drop.options, c"force").is_some();
-            session::databases::prepare_drop(is_forced);
+            database_users::prepare_drop(is_forced);
             if !is_forced {
                 check_database_is_unused(drop.dbname);
             }
@@ -70,7 +70,7 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             let rename = &*statement.cast::<pg_sys::RenameStmt>();
             if rename.renameType == pg_sys::ObjectType::OBJECT_DATABASE {
                 check_database_is_unused(rename.subname);
-                session::databases::prepare_rename(rename.subname, rename.newname);
+                database_users::prepare_rename(rename.subname, rename.newname);
             }
         }
         NodeTag::T_CreatedbStmt => {
@@ -79,7 +79,7 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             let template_name = template.map_or(c"template1".as_ptr(), |option| pg_sys::defGetString(option));
             databases::wait_for_other_creations();
             databases::record_template(to_string(template_name));
-            if let Some(template) = session::databases::prepare_copy(template_name, create.dbname) {
+            if let Some(template) = database_users::prepare_copy(template_name, create.dbname) {
                 databases::check_template_is_unused(template);
             }
         }

@@ -8,9 +8,9 @@ use std::ffi::{c_char, c_int};
 use pgrx::pg_sys::{self, Oid};
 
 use super::adaptations::find_option;
+use crate::ddl::database_users::{close_sessions, is_owner, is_template};
 use crate::pg::error::Report;
 use crate::pg::ffi::call_guarded;
-use crate::session::databases::{close_sessions, is_owner, is_template};
 use crate::transaction::catalog::{self, OpenRelation, to_string};
 
 unsafe extern "C-unwind" {

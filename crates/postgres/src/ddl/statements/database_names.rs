@@ -13,10 +13,10 @@ use waterline_types::{KeyBuilder, SortOrder};
 
 use super::adaptations::{check_database_is_unused, find_option};
 use crate::ddl::apply::temporary_owners::list_granted_databases;
+use crate::ddl::database_users;
 use crate::ddl::locks::fence::{self, LockKind};
 use crate::pg::ffi::iter_pointers;
 use crate::pg::settings;
-use crate::session;
 use crate::transaction::catalog::{self, OpenRelation};
 
 /// After this wait, DROP and RENAME assume that the holder of the name may be a session in their database.
@@ -45,7 +45,7 @@ pub unsafe fn lock_names(statement: *mut Node) {
                 continue;
             }
             check_database_is_unused(removed_name);
-            session::databases::check_is_unused(pg_sys::get_database_oid(removed_name, true), "database");
+            database_users::check_is_unused(pg_sys::get_database_oid(removed_name, true), "database");
         }
         if !try_lock_name(name, mode, fence::get_wait_policy()) {
             fence::raise_lock_refusal(pg_sys::DatabaseRelationId, fence::get_wait_policy());

@@ -9,13 +9,13 @@ use waterline_types::key::skip_components;
 use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, TableDescriptor};
 
+use crate::ddl::database_users;
 use crate::ddl::locks::fence;
 use crate::ddl::peers::{self, PeerRequest};
 use crate::ddl::publish::capture::{CapturedCatalog, RowState};
 use crate::ddl::publish::descriptors::{get_drop_change, has_storage_id};
 use crate::pg::error::raise_unsupported;
 use crate::pg::local::BackendLocal;
-use crate::session;
 use crate::transaction;
 use crate::transaction::catalog::shared::request_rebuild;
 use crate::transaction::catalog::store::{self, CATALOG_ROWS, StoredRow};
@@ -45,7 +45,7 @@ pub fn record_template(name: String) {
 /// Locks the database `name` on all nodes before DROP DATABASE removes anything, so that those waits can be canceled.
 pub unsafe fn lock_dropped_database(name: *const c_char) {
     let database = pg_sys::get_database_oid(name, true);
-    if database != Oid::INVALID && database != pg_sys::MyDatabaseId && session::databases::is_owner(database) {
+    if database != Oid::INVALID && database != pg_sys::MyDatabaseId && database_users::is_owner(database) {
         pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, database, 0, pg_sys::AccessExclusiveLock as i32);
         fence::acquire_cluster_locks();
     }
@@ -190,7 +190,7 @@ pub unsafe fn apply_change(change: &RowChange, template_name: Option<&str>) {
                 pg_sys::CatalogTupleUpdate(catalog.relation.0, &raw mut (*old_tuple).t_self, old_tuple);
                 pg_sys::CommandCounterIncrement();
             }
-            session::databases::prepare_drop(true);
+            database_users::prepare_drop(true);
             pg_sys::dropdb(database.datname.data.as_ptr(), true, true);
         }
         None if !change.is_deleted => create_database(catalog.get_object_oid(tuple), template_name),
@@ -217,7 +217,7 @@ unsafe fn create_database(oid: u32, template_name: Option<&str>) {
     }
     let template_oid = pg_sys::get_database_oid(template, false);
     pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, template_oid, 0, pg_sys::ShareLock as pg_sys::LOCKMODE);
-    session::databases::terminate_idle_backends(template_oid);
+    database_users::terminate_idle_backends(template_oid);
     // Only a node that the statement skipped has sessions left, and the change is committed.
     pg_sys::TerminateOtherDBBackends(template_oid);
     // An attempt that was rolled back after `createdb` has left its files.

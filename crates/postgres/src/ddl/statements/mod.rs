@@ -29,7 +29,6 @@ use self::remote_dependents::UNCHECKED_CHANGES;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
 use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::{locks, past_queries};
-use crate::hooks::functions::exported_snapshot;
 use crate::pg::error::OrRaise;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
@@ -132,12 +131,6 @@ pub unsafe fn run_utility(
         return run_statement(plan, is_read_only_tree, context);
     }
     let tag = (*(*plan).utilityStmt).type_;
-    if tag == NodeTag::T_VariableSetStmt && exported_snapshot::is_import(&*(*plan).utilityStmt.cast()) {
-        let lsn = exported_snapshot::run_import(plan, |local_plan| run_statement(local_plan, false, context));
-        // The indexes and the storage that a plan reads depend on the position.
-        pg_sys::ResetPlanCache();
-        return crate::transaction::snapshot::import_position(lsn);
-    }
     if tag == NodeTag::T_CopyStmt {
         past_queries::check_copy(&*(*plan).utilityStmt.cast());
     }
@@ -252,7 +245,7 @@ unsafe extern "C-unwind" fn observe_object_access(
     column: c_int,
     argument: *mut c_void,
 ) {
-    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_FUNCTION_EXECUTE, OAT_POST_ALTER, OAT_POST_CREATE};
+    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_POST_ALTER, OAT_POST_CREATE};
     if matches!(access, OAT_POST_CREATE | OAT_POST_ALTER) {
         dependencies::record_changed_object(catalog, object);
     }
@@ -262,8 +255,6 @@ unsafe extern "C-unwind" fn observe_object_access(
     }
     let is_column_definition = catalog == pg_sys::RelationRelationId && column > 0 && is_running_ddl();
     match access {
-        // A FunctionCall message reaches no other hook.
-        OAT_FUNCTION_EXECUTE => crate::ddl::check_lease(std::ptr::null()),
         OAT_POST_CREATE if column == 0 => {
             refusals::check_catalog(catalog.into());
             locks::record_created_object(object.into());

@@ -19,6 +19,7 @@ use crate::ddl::locks::{HeldLock, fence};
 use crate::ddl::peers;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::nodes;
 
 const MAX_NOTICE_COUNT: usize = 1024;
 
@@ -119,7 +120,7 @@ pub unsafe fn restart_unless_free(table: Oid, index: Oid) {
     let try_lock = |oid, mode: u32| pg_sys::ConditionalLockRelationOid(oid, mode as i32);
     if is_new && can_restart() && !(try_lock(table, pg_sys::ShareLock) && try_lock(index, pg_sys::AccessExclusiveLock))
     {
-        record_yielded_request(peers::nodes::get_own_name(), Vec::new());
+        record_yielded_request(nodes::get_own_name(), Vec::new());
         Report::new("40P01", "deadlock detected").raise();
     }
 }

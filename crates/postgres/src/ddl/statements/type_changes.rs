@@ -12,12 +12,12 @@ use waterline_types::ColumnType;
 use crate::access::relation::is_stored;
 use crate::ddl::apply::temporary_children::is_temporary;
 use crate::ddl::apply::temporary_sessions::reject_temporary_table;
-use crate::ddl::locks::dependencies::list_nested_types;
 use crate::pg::codec::ValueCodec;
 use crate::pg::codec::stable_text::{RenamedLabel, with_renamed_label};
 use crate::pg::error::{Report, raise_unsupported};
 use crate::pg::ffi::{allocate_zeroed, call_guarded};
 use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::nested_types::list_nested_types;
 use crate::transaction::catalog::{self, Catalog, OpenRelation, get_form, scan_catalog, to_string};
 
 /// The relations in which the running statements have added or dropped a column, or changed the type of one.

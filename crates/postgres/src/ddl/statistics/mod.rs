@@ -4,6 +4,7 @@
 //! for them, and no speculation fails because of them.
 
 pub mod purge;
+pub mod row_counts;
 
 use pgrx::pg_sys::{self, Relation};
 use waterline_ipc::block_on;
@@ -11,11 +12,12 @@ use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::ErrorKind;
 
 use crate::access::relation::is_stored;
+use crate::ddl::history::HistoryEntry;
 use crate::ddl::locks::HeldLock;
 use crate::ddl::locks::fence::{LockKind, get_wait_policy};
 use crate::pg::error::Report;
 use crate::transaction;
-use crate::transaction::catalog::store::{self, HistoryEntry, LOCKS};
+use crate::transaction::catalog::store::{self, LOCKS};
 use crate::transaction::catalog::{self, OpenRelation, progress};
 
 const EXTENDED_STATISTIC_DATA: u32 = 3429;

@@ -15,9 +15,11 @@ use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::{ErrorKind, Lsn, Result};
 
 use crate::access::executor::is_statement_error;
-use crate::ddl::apply::launcher::{describe_process, run_in_transaction, start_worker_session, wait_for_latch};
+use crate::ddl::apply::launcher::{run_in_transaction, start_worker_session};
+use crate::ddl::history;
 use crate::ddl::locks::fence::LockKind;
 use crate::pg::ffi::{call_guarded, iter_oids};
+use crate::pg::workers::{describe_process, wait_for_latch};
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::store::{self, HISTORY, LOCKS, Storage};
 use crate::transaction::catalog::{OpenRelation, to_string};
@@ -131,7 +133,7 @@ unsafe fn run_round_if_due(storage: &mut Storage, round_interval: Duration) -> R
     if !is_complete {
         return Ok(());
     }
-    store::delete_entries_through(storage, previous_round.history_version)?;
+    history::delete_entries_through(storage, previous_round.history_version)?;
     finish_round(storage, NO_DATABASE, round)
 }
 

@@ -50,8 +50,11 @@ fn get_snapshot_path(identifier: &str) -> PathBuf {
     Path::new("pg_snapshots").join(identifier)
 }
 
-pub unsafe fn is_import(statement: &pg_sys::VariableSetStmt) -> bool {
-    statement.kind == pg_sys::VariableSetKind::VAR_SET_MULTI && to_string(statement.name) == "TRANSACTION SNAPSHOT"
+pub unsafe fn is_import(statement: *const pg_sys::Node) -> bool {
+    (*statement).type_ == pg_sys::NodeTag::T_VariableSetStmt && {
+        let statement = &*statement.cast::<pg_sys::VariableSetStmt>();
+        statement.kind == pg_sys::VariableSetKind::VAR_SET_MULTI && to_string(statement.name) == "TRANSACTION SNAPSHOT"
+    }
 }
 
 /// Has `run_statement` import the local snapshot that `plan` names, and returns its position.

@@ -1,9 +1,11 @@
 //! The SQL functions in the `waterline` schema, and replacements of built-in ones.
 
+mod diagnosis;
 pub mod exported_snapshot;
 mod pending_list;
 mod private_wal;
 mod sizes;
+pub mod text_conversion;
 mod transaction_ids;
 
 use pgrx::pg_sys::{Datum, FunctionCallInfo};
@@ -11,6 +13,7 @@ use pgrx::pg_sys::{Datum, FunctionCallInfo};
 use crate::access::{index, table};
 use crate::ddl;
 use crate::pg::error::OrRaise;
+use crate::transaction::catalog::nodes;
 use crate::transaction::snapshot;
 
 /// Exports `$name` as a version-1 function, with the record `$info_name` that PostgreSQL looks for.
@@ -37,8 +40,17 @@ export_function!(
     pg_finfo_waterline_describe_published_table,
     super::replication::describe_table
 );
+export_function!(waterline_list_sessions, pg_finfo_waterline_list_sessions, diagnosis::list_sessions);
+export_function!(waterline_list_lock_waits, pg_finfo_waterline_list_lock_waits, diagnosis::list_lock_waits);
+export_function!(waterline_describe_waits, pg_finfo_waterline_describe_waits, diagnosis::describe_waits);
+export_function!(waterline_cancel_backend, pg_finfo_waterline_cancel_backend, |call| {
+    diagnosis::signal_session(call, "pg_cancel_backend")
+});
+export_function!(waterline_terminate_backend, pg_finfo_waterline_terminate_backend, |call| {
+    diagnosis::signal_session(call, "pg_terminate_backend")
+});
 export_function!(waterline_get_cluster_id, pg_finfo_waterline_get_cluster_id, |_| {
-    pgrx::rust_str_to_text_p(&ddl::peers::nodes::get_cluster_id().or_raise().to_string()).into_pg().into()
+    pgrx::rust_str_to_text_p(&nodes::get_cluster_id().or_raise().to_string()).into_pg().into()
 });
 
 unsafe fn verify_index(call: FunctionCallInfo) -> Datum {

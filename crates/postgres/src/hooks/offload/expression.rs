@@ -27,9 +27,15 @@ impl Deparser {
 
     unsafe fn deparse_value(&mut self, node: *mut Node) -> Result<String> {
         pg_sys::check_stack_depth();
+        // Only an argument of `concat` keeps this type.
+        if (*node).type_ == NodeTag::T_Const && pg_sys::exprType(node) == pg_sys::UNKNOWNOID {
+            return Ok(self.add_parameter(node));
+        }
         let (class, collation) = (allowlist::classify_type(pg_sys::exprType(node))?, pg_sys::exprCollation(node));
         allowlist::check_collation(collation, "=")?;
         self.has_enums |= class == TypeClass::Enum;
+        // Even a comparison fails on a deeply nested value.
+        self.has_fallible_conditions |= !self.is_above_filters && class == TypeClass::Json;
         match class {
             TypeClass::String if collation == Oid::INVALID => refuse("text with an indeterminate collation"),
             _ if !parameters::is_parameter(node) => match self.deparse_node(node)? {
@@ -73,6 +79,7 @@ impl Deparser {
         check_input_collation(node)?;
         self.has_fallible_conditions |= !self.is_above_filters && !is_infallible(node);
         self.record_time_zones(node)?;
+        self.record_output_styles(node);
         match (*node).type_ {
             NodeTag::T_Var => self.deparse_column(&*node.cast()),
             NodeTag::T_OpExpr => self.deparse_operator(&*node.cast(), None),
@@ -147,6 +154,8 @@ impl Deparser {
             return Ok(());
         }
         let call = &*node.cast::<pg_sys::FuncExpr>();
+        // This one is marked immutable all the same.
+        self.uses_session_zone |= call.funcid.to_u32() == pg_sys::F_AGE_TIMESTAMPTZ_TIMESTAMPTZ;
         let index = match call.funcid.to_u32() {
             pg_sys::F_TIMEZONE_TEXT_TIMESTAMP | pg_sys::F_TIMEZONE_TEXT_TIMESTAMPTZ => 0,
             pg_sys::F_DATE_TRUNC_TEXT_TIMESTAMPTZ_TEXT => 2,
@@ -158,6 +167,25 @@ impl Deparser {
         }
         self.zone_arguments = pg_sys::list_append_unique(self.zone_arguments, argument.cast());
         Ok(())
+    }
+
+    /// Records the parameters that the output functions below `node` read.
+    unsafe fn record_output_styles(&mut self, node: *mut Node) {
+        let arguments: Vec<*mut Node> = match (*node).type_ {
+            NodeTag::T_CoerceViaIO => vec![(*node.cast::<pg_sys::CoerceViaIO>()).arg.cast()],
+            NodeTag::T_OpExpr if pg_sys::exprType(node) == pg_sys::TEXTOID => {
+                ffi::iter_pointers((*node.cast::<pg_sys::OpExpr>()).args).collect()
+            }
+            NodeTag::T_FuncExpr if is_concatenation((*node.cast::<pg_sys::FuncExpr>()).funcid) => {
+                ffi::iter_pointers((*node.cast::<pg_sys::FuncExpr>()).args).collect()
+            }
+            _ => return,
+        };
+        for type_oid in arguments.into_iter().map(|argument| pg_sys::getBaseType(pg_sys::exprType(argument))) {
+            self.uses_session_zone |= type_oid == pg_sys::TIMESTAMPTZOID;
+            self.uses_output_styles |= matches!(type_oid, pg_sys::INTERVALOID | pg_sys::BYTEAOID)
+                || matches!(allowlist::classify_type(type_oid), Ok(TypeClass::Float | TypeClass::Instant));
+        }
     }
 
     unsafe fn deparse_cast(&mut self, argument: *mut Node, target: Oid, modifier: i32) -> Result<String> {
@@ -240,19 +268,29 @@ impl Deparser {
                 order.trim_start(),
                 self.deparse_filter(call.aggfilter)?
             ));
-        } else if call.agglevelsup != 0 || !call.aggorder.is_null() {
-            return refuse("an aggregate with ORDER BY, or of an outer query,");
+        } else if call.agglevelsup != 0 {
+            return refuse("an aggregate of an outer query");
         }
-        let argument = match ffi::iter_pointers::<pg_sys::TargetEntry>(call.args).next() {
-            Some(argument) => self.deparse_expression((*argument).expr)?,
-            None => "*".to_owned(),
-        };
+        let is_ordered = !call.aggorder.is_null();
+        if call.aggfnoid.to_u32() != pg_sys::F_STRING_AGG_TEXT_TEXT && is_ordered {
+            return refuse("ORDER BY in an aggregate other than string_agg");
+        } else if call.aggfnoid.to_u32() == pg_sys::F_STRING_AGG_TEXT_TEXT && !is_ordered && call.aggdistinct.is_null()
+        {
+            return refuse("string_agg without ORDER BY or DISTINCT");
+        }
+        let arguments = ffi::iter_pointers::<pg_sys::TargetEntry>(call.args).filter(|&entry| !(*entry).resjunk);
+        let arguments = arguments.map(|entry| self.deparse_expression((*entry).expr)).collect::<Result<Vec<_>>>()?;
+        let argument = if call.aggstar { "*".to_owned() } else { arguments.join(", ") };
+        let order = self.deparse_order(call.aggorder, call.args)?;
         let quantifier = if call.aggdistinct.is_null() { "" } else { "DISTINCT " };
-        Ok(format!("{name}({quantifier}{argument}){}", self.deparse_filter(call.aggfilter)?))
+        Ok(format!("{name}({quantifier}{argument}{order}){}", self.deparse_filter(call.aggfilter)?))
     }
 
     unsafe fn deparse_window_function(&mut self, call: &pg_sys::WindowFunc) -> Result<String> {
         let name = allowlist::get_function_name(call.winfnoid, call.inputcollid)?;
+        if call.winfnoid.to_u32() == pg_sys::F_STRING_AGG_TEXT_TEXT {
+            return refuse("string_agg as a window function");
+        }
         let function = if call.winstar { format!("{name}(*)") } else { self.deparse_call(&name, call.args)? };
         let mut windows = ffi::iter_pointers::<pg_sys::WindowClause>(self.get_current_query().windowClause);
         let window = &*windows.find(|&window| (*window).winref == call.winref).expect("the query defines the window");
@@ -309,6 +347,10 @@ impl Deparser {
 #[pgrx::pg_guard]
 unsafe extern "C-unwind" fn is_mutable_function(function: Oid, _context: *mut std::ffi::c_void) -> bool {
     pg_sys::func_volatile(function) as u8 != pg_sys::PROVOLATILE_IMMUTABLE
+}
+
+fn is_concatenation(function: Oid) -> bool {
+    matches!(function.to_u32(), pg_sys::F_CONCAT | pg_sys::F_CONCAT_WS)
 }
 
 /// Returns whether `node` raises no error, whatever the values of its operands.

@@ -42,6 +42,18 @@ pub unsafe fn remove_unused(template: &str, parameters: &[*mut Node]) -> (String
     (template, used_parameters)
 }
 
+/// Returns whether two templates are the same SQL for some values of `parameters`.
+pub unsafe fn may_be_equal(left: &str, right: &str, parameters: &[*mut Node]) -> bool {
+    let get_literal =
+        |part: &str| format_constant(parameters[part.parse::<usize>().expect("a placeholder is an index")]);
+    let may_match = |(position, (left, right)): (usize, (&str, &str))| match position % 2 {
+        0 => left == right,
+        _ => get_literal(left).zip(get_literal(right)).is_none_or(|(left, right)| left == right),
+    };
+    left.matches(DELIMITER).count() == right.matches(DELIMITER).count()
+        && left.split(DELIMITER).zip(right.split(DELIMITER)).enumerate().all(may_match)
+}
+
 /// `node` must not call a volatile function.
 pub unsafe fn is_parameter(node: *mut Node) -> bool {
     !depends_on_row(node, std::ptr::null_mut())
@@ -152,10 +164,18 @@ unsafe fn format_literal(value: Option<Datum>, type_oid: Oid) -> String {
         format!("'{}'", copy_text(pg_sys::OidOutputFunctionCall(function, value)).replace('\'', "''"))
     });
     match pg_sys::getBaseType(type_oid) {
-        pg_sys::NAMEOID => format!("{literal}::text"),
+        pg_sys::NAMEOID | pg_sys::UNKNOWNOID => format!("{literal}::text"),
         base_type if pg_sys::type_is_enum(base_type) => literal,
         base_type => format!("{literal}::{}", format_type(base_type, -1)),
     }
+}
+
+/// Returns whether output functions format values as a query server does.
+pub unsafe fn has_default_styles() -> bool {
+    let previous = OutputStyles::set_defaults();
+    let [styles @ .., (_, extra_digit_count)] = previous.0;
+    // Every positive count selects the shortest exact text.
+    extra_digit_count > 0 && styles.into_iter().all(|(variable, value)| variable.read() == value)
 }
 
 /// The previous values of the variables that output functions read. Dropping it restores them.

@@ -43,6 +43,8 @@ pub struct Deparser {
     /// The parameters that name a time zone.
     pub zone_arguments: *mut List,
     pub uses_session_zone: bool,
+    /// Whether a value's text depends on `DateStyle`, `IntervalStyle`, `extra_float_digits` or `bytea_output`.
+    pub uses_output_styles: bool,
     /// Whether a relation has row security or is a view with `security_barrier`.
     pub has_barriers: bool,
     /// Whether the current expression is evaluated only for rows that have passed all conditions of its query.
@@ -149,6 +151,7 @@ impl Deparser {
         let group_keys = if query.groupingSets.is_null() {
             self.deparse_keys(query.groupClause)?
         } else {
+            self.check_set_members(query.groupClause)?;
             self.deparse_grouping_sets(query.groupingSets)?
         };
         sql += &format_clause("GROUP BY", &group_keys);
@@ -349,6 +352,18 @@ impl Deparser {
             Ok(format!("{keyword}({})", members?.join(", ")))
         };
         ffi::iter_pointers(sets).map(deparse_set).collect()
+    }
+
+    /// PostgreSQL sets each of `keys` to NULL separately, but the query server merges those with the same SQL.
+    unsafe fn check_set_members(&mut self, keys: *mut List) -> Result<()> {
+        let templates = self.deparse_keys(keys)?;
+        for (index, template) in templates.iter().enumerate() {
+            if templates[..index].iter().any(|other| super::parameters::may_be_equal(template, other, &self.parameters))
+            {
+                return refuse("a pair of equivalent keys in grouping sets");
+            }
+        }
+        Ok(())
     }
 
     /// A key is NULL outside its sets. The query server would treat an equal constant elsewhere in the query as that key.

@@ -150,7 +150,15 @@ unsafe fn copy_local_row(child: *mut PlanState, result: *mut TupleTableSlot) -> 
 unsafe extern "C-unwind" fn fetch_next_row(node: *mut CustomScanState) -> *mut TupleTableSlot {
     let state = &mut *node.cast::<ScanState>();
     if state.outcome.is_null() {
+        // Parallel mode is for the local plan, which has no workers yet. It forbids the subtransactions of `parameters`.
+        let is_parallel = (*state.base.ss.ps.state).es_use_parallel_mode;
+        if is_parallel {
+            pg_sys::ExitParallelMode();
+        }
         let (Ok(outcome) | Err(outcome)) = state.run_remotely();
+        if is_parallel {
+            pg_sys::EnterParallelMode();
+        }
         state.outcome = pg_sys::pnstrdup(outcome.as_ptr().cast(), outcome.len());
     }
     let result = state.base.ss.ps.ps_ResultTupleSlot;

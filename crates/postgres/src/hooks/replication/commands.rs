@@ -13,10 +13,10 @@ use super::options::{OutputOptions, list_options, parse_boolean, raise_unknown_o
 use super::slots::{OwnedSlot, PLUGIN_NAME, check_privilege, refuse_two_phase};
 use super::stream;
 use super::wire::{WalPosition, send_row};
-use crate::ddl::peers::nodes;
 use crate::pg::error::{OrRaise, Report, raise_unsupported};
 use crate::pg::ffi::{call_guarded, iter_pointers};
 use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::nodes;
 use crate::transaction::catalog::store::{self, Storage};
 use crate::transaction::catalog::{progress, to_string};
 use crate::transaction::{self, snapshot};

@@ -22,7 +22,7 @@ impl Decoder {
     pub fn new(mut slot: OwnedSlot, start_lsn: Lsn) -> Self {
         let position = slot.get_position();
         slot.execute_request(FeedRequest::Start { after: position.restart_lsn });
-        let assembler = FeedAssembler::new(start_lsn.max(position.confirmed_lsn), spill::DIRECTORY.into());
+        let assembler = FeedAssembler::new(start_lsn.max(position.confirmed_lsn), spill::get_feed_options());
         Self { slot, assembler, through_lsn: position.restart_lsn, commit_lsn: Lsn::ZERO }
     }
 

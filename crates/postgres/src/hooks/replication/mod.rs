@@ -21,27 +21,19 @@ mod tables;
 mod values;
 mod wire;
 
-use std::cell::Cell;
 use std::ffi::{c_char, c_int};
 
-use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag};
 
 pub use self::commands::find_slot_snapshot;
 pub use self::functions::describe_table;
 use crate::access::published::truncation;
-use crate::pg::ffi::call_guarded;
-use crate::pg::local::BackendLocal;
 
-static NEXT_UTILITY_HOOK: BackendLocal<Cell<pg_sys::ProcessUtility_hook_type>> = BackendLocal::new(Cell::new(None));
-
-/// Must follow the other utility hooks, which would treat a replication command as a change of a setting.
 pub unsafe fn install_hooks() {
     unsafe extern "C-unwind" fn show_wal_level() -> *const c_char {
         c"logical".as_ptr()
     }
     if pg_sys::IsPostmasterEnvironment {
-        NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(process_utility)));
         crate::session::waterline_set_show_hook(c"wal_level".as_ptr(), Some(show_wal_level));
         functions::install_hooks();
     }
@@ -57,22 +49,14 @@ impl Drop for WalLevelScope {
     }
 }
 
-#[pg_guard]
-#[allow(clippy::too_many_arguments)]
-unsafe extern "C-unwind" fn process_utility(
-    plan: *mut pg_sys::PlannedStmt,
-    text: *const c_char,
-    is_read_only: bool,
+/// Runs a replication command, or else calls `run_statement`, which would treat that as a change of a setting.
+pub unsafe fn run_utility(
+    statement: *mut pg_sys::Node,
     context: pg_sys::ProcessUtilityContext::Type,
-    parameters: pg_sys::ParamListInfo,
-    environment: *mut pg_sys::QueryEnvironment,
-    destination: *mut pg_sys::DestReceiver,
-    completion: *mut pg_sys::QueryCompletion,
+    run_statement: impl FnOnce(),
 ) {
-    let (statement, hook) = ((*plan).utilityStmt, NEXT_UTILITY_HOOK.get().expect("the executor has a utility hook"));
-    let run_statement =
-        || call_guarded!(hook(plan, text, is_read_only, context, parameters, environment, destination, completion));
     match (*statement).type_ {
+        _ if !pg_sys::IsPostmasterEnvironment => run_statement(),
         NodeTag::T_VariableSetStmt if commands::is_command(&*statement.cast(), context) => {
             commands::run_command(&*statement.cast())
         }

@@ -83,7 +83,7 @@ impl OwnedSlot {
     unsafe fn connect(name: &str) -> Self {
         check_privilege();
         prepare_side_effect(SideEffect::Unrepeatable);
-        let pid = crate::session::get_client().map_or(pg_sys::MyProcPid, |client| client.session_number);
+        let pid = crate::transaction::client::get_client().map_or(pg_sys::MyProcPid, |client| client.session_number);
         let mut storage = transaction::connect().or_raise();
         let reply = block_on(storage.get_storage_mut().execute(Request::Feed(FeedRequest::CreateOwner { pid })));
         let Reply::SlotOwner(owner) = reply.or_raise() else { unreachable!("the gateway replies with an owner") };
@@ -147,7 +147,7 @@ impl OwnedSlot {
                 Some(SlotOwner { pid, .. }) if !waits_for_owner && Instant::now() >= deadline => {
                     Report::new("55006", format!("replication slot \"{name}\" is active for PID {pid}")).raise()
                 }
-                Some(_) => crate::ddl::wait_for_latch(POLL_INTERVAL),
+                Some(_) => crate::pg::workers::wait_for_latch(POLL_INTERVAL),
             }
         }
     }

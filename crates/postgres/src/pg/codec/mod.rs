@@ -1,7 +1,7 @@
 //! Converts between PostgreSQL's values and the row and key encodings of storage.
 
 pub mod key;
-mod money;
+pub mod money;
 mod numeric;
 pub mod row;
 pub mod stable_text;

@@ -5,7 +5,6 @@
 
 pub mod subscription;
 
-use std::cell::Cell;
 use std::ffi::c_char;
 
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, NodeTag};
@@ -14,21 +13,17 @@ use waterline_ipc::sessions::SessionRequest;
 use waterline_types::record::Attachment;
 
 use self::subscription::Action;
-use super::client::get_client;
 use super::gateway::call_gateway;
 use crate::pg::error::Report;
-use crate::pg::ffi::{call_guarded, get_varlena_bytes};
-use crate::pg::local::BackendLocal;
+use crate::pg::ffi::get_varlena_bytes;
+use crate::transaction::client::get_client;
 use crate::transaction::{self, catalog::to_string};
 
 /// One less than PostgreSQL's `NOTIFY_PAYLOAD_MAX_LENGTH`.
 const MAX_PAYLOAD_BYTES: usize = 7999;
 
-static NEXT_UTILITY_HOOK: BackendLocal<Cell<pg_sys::ProcessUtility_hook_type>> = BackendLocal::new(Cell::new(None));
-
-/// Later hooks run first. This one's must run before the commit of `transaction`, and inside the utility hook of `executor`.
+/// Later hooks run first. This one's must run before the commit in `transaction_events`.
 pub unsafe fn install_hooks() {
-    NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(process_utility)));
     subscription::install_hooks();
     super::replace_functions(&[
         (c"pg_notify", call_notify),
@@ -81,40 +76,8 @@ unsafe extern "C-unwind" fn get_queue_usage(_call: FunctionCallInfo) -> Datum {
     call_gateway::<f64>(SessionRequest::GetNotificationQueueUsage).to_bits().into()
 }
 
-#[pg_guard]
-#[allow(clippy::too_many_arguments)]
-unsafe extern "C-unwind" fn process_utility(
-    plan: *mut pg_sys::PlannedStmt,
-    text: *const c_char,
-    is_read_only: bool,
-    context: pg_sys::ProcessUtilityContext::Type,
-    parameters: pg_sys::ParamListInfo,
-    environment: *mut pg_sys::QueryEnvironment,
-    destination: *mut pg_sys::DestReceiver,
-    completion: *mut pg_sys::QueryCompletion,
-) {
-    if try_run_statement((*plan).utilityStmt) {
-        return;
-    }
-    match NEXT_UTILITY_HOOK.get() {
-        Some(hook) => {
-            call_guarded!(hook(plan, text, is_read_only, context, parameters, environment, destination, completion))
-        }
-        None => pg_sys::standard_ProcessUtility(
-            plan,
-            text,
-            is_read_only,
-            context,
-            parameters,
-            environment,
-            destination,
-            completion,
-        ),
-    }
-}
-
 /// Returns false if PostgreSQL must run `statement`. It checks UNLISTEN, and finds no channel of its own to remove.
-unsafe fn try_run_statement(statement: *mut pg_sys::Node) -> bool {
+pub unsafe fn try_run_statement(statement: *mut pg_sys::Node) -> bool {
     let to_optional_string = |text: *mut c_char| text.as_ref().map(|text| to_string(text));
     match (*statement).type_ {
         NodeTag::T_NotifyStmt => {

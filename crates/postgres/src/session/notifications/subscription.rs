@@ -15,8 +15,8 @@ use waterline_types::Lsn;
 
 use crate::pg::error::raise_unsupported;
 use crate::pg::local::BackendLocal;
-use crate::session::client::get_client;
 use crate::session::gateway::{call_gateway, exchange_messages};
+use crate::transaction::client::get_client;
 use crate::transaction::snapshot;
 
 pub(super) enum Action {

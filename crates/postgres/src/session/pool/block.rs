@@ -19,9 +19,10 @@ use crate::access::table::{self, DeferredTriggers};
 use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::transaction::catalog::freshness;
+use crate::transaction::catalog::progress::get_schema_lsn;
+use crate::transaction::client::get_client;
 use crate::transaction::savepoints::{self, Savepoints};
 use crate::transaction::{block_locks, handle, snapshot, speculation, suspension};
-use crate::{ddl, session};
 
 /// Resuming a block takes one step for each of its commands that has written.
 const MAX_COMMAND_ID: pg_sys::CommandId = 1024;
@@ -151,7 +152,7 @@ unsafe fn has_open_portal() -> bool {
 
 /// Returns the number of the transaction's table locks, if they will outlast it.
 unsafe fn try_hand_over_locks(is_allowed: impl Fn(&TableLock) -> bool) -> Option<usize> {
-    let (slot_index, session_number) = (SLOT_INDEX.get()?, session::client::get_client()?.session_number);
+    let (slot_index, session_number) = (SLOT_INDEX.get()?, get_client()?.session_number);
     block_locks::try_hand_over(slot_index, session_number, is_allowed)
         .then(|| block_locks::get_table().get_slot(slot_index).get_lock_count())
 }
@@ -192,7 +193,7 @@ unsafe fn try_detach() -> Option<Detachment> {
     let block = has_effects.then(|| DetachedBlock {
         catalog_event_count,
         catalog_lsn,
-        schema_lsn: ddl::get_schema_lsn(),
+        schema_lsn: get_schema_lsn(),
         command_id,
         has_snapshot,
         may_have_deleted_rows: table::may_have_deleted_rows(),
@@ -211,7 +212,7 @@ pub unsafe fn describe_read_only_block() -> DetachedBlock {
     DetachedBlock {
         catalog_event_count: block_locks::get_table().get_catalog_event_count(),
         catalog_lsn: freshness::get_transaction_catalog_lsn(),
-        schema_lsn: ddl::get_schema_lsn(),
+        schema_lsn: get_schema_lsn(),
         has_snapshot: true,
         ..DetachedBlock::default()
     }
@@ -245,7 +246,7 @@ pub unsafe fn resume_block(begin: DeferredBegin, block: &DetachedBlock) {
     let decode_state = |bytes| postcard::from_bytes(bytes).expect("a backend has encoded the state");
     let BackendState { local_settings, savepoints, triggers } =
         block.backend_state.as_deref().map(decode_state).unwrap_or_default();
-    let (slot_index, client) = SLOT_INDEX.get().zip(session::client::get_client()).expect("the block has detached");
+    let (slot_index, client) = SLOT_INDEX.get().zip(get_client()).expect("the block has detached");
     begin::begin_block(DeferredBegin { is_aborted: false, ..begin });
     block_locks::attach_block(slot_index, client.session_number);
     block_locks::acquire_listed_locks(0, savepoints.get_lock_count(0));

@@ -14,14 +14,14 @@ use pgrx::pg_sys::{self, BackendState, QueryDesc, ResultRelInfo};
 use waterline_ipc::block_on;
 use waterline_transaction::request::LockRequest;
 
-use super::interrupts::{
-    self, IDLE_IN_TRANSACTION_TIMEOUT, STATEMENT_TIMEOUT, disable_timeout, enable_timeout_after, enable_timeout_at,
-};
 use super::output;
 use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::transaction;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
+use crate::transaction::interrupts::{
+    self, IDLE_IN_TRANSACTION_TIMEOUT, STATEMENT_TIMEOUT, disable_timeout, enable_timeout_after, enable_timeout_at,
+};
 
 /// The output is buffered whole.
 const MAX_ROW_COUNT: u64 = 64;

@@ -41,7 +41,7 @@ unsafe extern "C-unwind" fn observe_wrapped_call(
     argument: *mut pg_sys::Datum,
 ) {
     if event == pg_sys::FmgrHookEventType::FHET_START {
-        crate::transaction::speculation::prepare_call((*function).fn_oid);
+        crate::session::side_effects::prepare_call((*function).fn_oid);
     }
     if let Some(hook) = NEXT_CALL_HOOK.get() {
         call_guarded!(hook(event, function, argument));

@@ -49,7 +49,7 @@ macro_rules! list_time_parsers {
 /// Must run in the postmaster.
 pub fn replace_functions() {
     session::replace_functions(&[(c"set_config_by_name", set_config)]);
-    // `codec::stable_text` wraps the input functions of timestamps.
+    // `text_conversion` wraps the input functions of timestamps.
     session::replace_functions(&list_time_parsers![date_in c"date_in", time_in c"time_in", timetz_in c"timetz_in"]);
 }
 

@@ -14,6 +14,7 @@ use super::output::ERROR_RESPONSE;
 use super::refusal;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
+use crate::session::lease_checks;
 
 pub const READY_FOR_QUERY: u8 = b'Z';
 /// The length of a Sync message.
@@ -97,7 +98,7 @@ unsafe extern "C-unwind" fn put_login_message(message_type: c_char, body: *const
         READY_FOR_QUERY if crate::pg::settings::is_pooled() => {
             set_methods(ProtocolMethods { flush: flush_login, ..*socket_methods })
         }
-        READY_FOR_QUERY if crate::ddl::is_peer_session() => PqCommMethods = socket_methods,
+        READY_FOR_QUERY if lease_checks::is_peer_session() => PqCommMethods = socket_methods,
         READY_FOR_QUERY => set_methods(ProtocolMethods { put_message: put_dedicated_message, ..*socket_methods }),
         _ => {}
     }
@@ -110,7 +111,7 @@ unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *c
         ERROR_RESPONSE => refusal::observe_error(std::slice::from_raw_parts(body.cast(), length)),
         READY_FOR_QUERY => {
             crate::transaction::temporary_tables::update_disk_usage();
-            super::interrupts::clear_shortened_timeout();
+            crate::transaction::interrupts::clear_shortened_timeout();
             refusal::end_refusal_at_pause();
         }
         _ => {}

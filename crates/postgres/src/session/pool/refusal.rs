@@ -10,10 +10,11 @@ use pgrx::pg_sys::{self, NodeTag};
 use waterline_ipc::dispatch::{INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT};
 
 use super::output::find_field;
-use super::{interrupts, protocol};
-use crate::ddl;
+use super::protocol;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
+use crate::session::lease_checks;
+use crate::transaction::interrupts;
 use crate::transaction::speculation::RAISE_ROUTINE;
 
 static IS_REFUSING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
@@ -35,7 +36,7 @@ pub unsafe fn observe_error(body: &[u8]) {
         _ if find_field(body, b'V') != b"ERROR" || find_field(body, b'R') == RAISE_ROUTINE => false,
         b"58000" => true,
         b"57014" if interrupts::is_timeout_shortened() => true,
-        [b'4', b'0', ..] | [b'5', b'7' | b'8', ..] => ddl::is_catalog_unconfirmed(),
+        [b'4', b'0', ..] | [b'5', b'7' | b'8', ..] => lease_checks::is_catalog_unconfirmed(),
         _ => false,
     };
     IS_REFUSING.set(IS_REFUSING.get() || is_refusal);

@@ -17,16 +17,16 @@ use waterline_ipc::{block_on, get_uptime_ms};
 use waterline_types::Lsn;
 
 use super::progress::{self, is_blocking_applier};
-use crate::ddl::apply::launcher::{describe_process, wait_for_latch};
-use crate::ddl::peers::nodes;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
-use crate::session::pool::interrupts::is_statement_interrupted;
+use crate::pg::workers::{describe_process, wait_for_latch};
 use crate::transaction::block_locks;
+use crate::transaction::catalog::nodes;
 use crate::transaction::catalog::shared::{get_progress_variable, get_state, get_transaction_starts};
 use crate::transaction::catalog::store::{self, try_run_separately};
+use crate::transaction::interrupts::is_statement_interrupted;
 
-const LEASE_DURATION: Duration = Duration::from_millis(500);
+pub(super) const LEASE_DURATION: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL_MS: i64 = 20;
 /// A node that cannot reach storage must still run ROLLBACK.

@@ -4,8 +4,12 @@ mod configured_password;
 pub mod constraints;
 pub mod freshness;
 pub mod local_snapshots;
+pub mod missed_locks;
+pub mod nested_types;
+pub mod nodes;
 pub mod object_ids;
 pub mod progress;
+pub mod sequence_ranges;
 pub mod shared;
 pub mod store;
 

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use pgrx::pg_sys;
 use waterline_types::Lsn;
 
-use crate::ddl::locks::get_blocking_pids;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::shared::{SharedState, get_progress_variable, get_state};
+use crate::transaction::waits::local_waits::get_blocking_pids;
 
 const POLL_INTERVAL_MS: i64 = 20;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -18,8 +18,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 /// The history version and position that the current transaction's commit makes part of the local catalog.
 static PENDING_ADVANCE: BackendLocal<Cell<Option<(u64, Lsn)>>> = BackendLocal::new(Cell::new(None));
 
-pub fn advance_at_commit(version: u64, lsn: Lsn) {
-    crate::ddl::release::register_callback();
+/// The caller must arrange the call of `mark_visible_after_commit`.
+pub fn set_pending_advance(version: u64, lsn: Lsn) {
     get_state().committing_version.fetch_max(version, Ordering::SeqCst);
     PENDING_ADVANCE.set(Some((version, lsn)));
 }
@@ -83,4 +83,10 @@ pub(super) unsafe fn wait_until(is_done: impl Fn(&SharedState) -> bool) {
         }
     }
     pg_sys::ConditionVariableCancelSleep();
+}
+
+/// Returns the position up to which the local catalog includes every change.
+#[inline]
+pub fn get_schema_lsn() -> Lsn {
+    Lsn(get_state().schema_lsn.load(Ordering::Acquire))
 }

@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicI64, AtomicPtr, AtomicU32, 
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-use crate::access::sequence::RangeCache;
-use crate::ddl::locks::missed::MissedLocks;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::freshness::{CatalogLeaseState, TransactionStart};
+use crate::transaction::catalog::missed_locks::MissedLocks;
 use crate::transaction::catalog::object_ids::ObjectIdLease;
+use crate::transaction::catalog::sequence_ranges::RangeCache;
 
 const MAX_PEER_TRANSACTIONS: usize = 256;
 

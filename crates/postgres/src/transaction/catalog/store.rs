@@ -18,9 +18,6 @@ use waterline_types::{
     SortOrder, TableDescriptor, TableId, Value, error,
 };
 
-use crate::ddl::apply::temporary_dependents::StatementChanges;
-use crate::ddl::apply::updates_in_place::UpdateInPlace;
-use crate::ddl::locks::HeldLock;
 use crate::pg::error::OrRaise;
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::RowChange;
@@ -38,8 +35,6 @@ const TABLE_NAMES: [(TableId, &str); 4] =
     [(MOVED_ROWS, "moved_rows"), (CATALOG_ROWS, "catalog_rows"), (HISTORY, "history"), (NODES, "nodes")];
 
 const FORMAT_VERSION: i64 = 1;
-/// A node that falls further behind rebuilds its catalog.
-const RETAINED_ENTRY_COUNT: u64 = 4096;
 const WRITE_COMMAND: CommandId = 0;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -47,22 +42,6 @@ pub struct Head {
     pub version: u64,
     /// The last OID that a new node's catalog uses. Stored rows refer to those objects by OID.
     pub last_builtin_oid: u32,
-}
-
-/// A node reads only the entries that were appended after its start, so none that an earlier format has stored.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct HistoryEntry {
-    pub database: u32,
-    pub locks: Vec<HeldLock>,
-    pub invalidated_relations: Vec<u32>,
-    /// Grouped by catalog.
-    pub changes: Vec<RowChange>,
-    /// The template of the database that the entry creates.
-    pub template_name: Option<String>,
-    /// The checks of temporary objects, for a node that has missed them.
-    pub statements: Vec<StatementChanges>,
-    /// For the locked relations that have no row in `changes`.
-    pub updates_in_place: Vec<UpdateInPlace>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,11 +56,7 @@ pub fn encode_key(components: &[i64]) -> Bytes {
     key.to_bytes()
 }
 
-fn get_entry_key(version: u64) -> Bytes {
-    encode_key(&[0, version as i64])
-}
-
-fn get_head_key() -> Bytes {
+pub fn get_head_key() -> Bytes {
     encode_key(&[1])
 }
 
@@ -167,27 +142,6 @@ pub fn try_lock_head(storage: &mut Storage) -> Result<Option<Head>> {
         Err(error) if error.kind == ErrorKind::LockNotAvailable => Ok(None),
         result => result?.map(|row| decode_row(&row.row)).transpose(),
     }
-}
-
-pub fn read_entry(storage: &mut Storage, version: u64, lsn: Lsn) -> Result<Option<HistoryEntry>> {
-    get_value(storage, HISTORY, &get_entry_key(version), lsn)
-}
-
-/// Appends `entry` after `head`, which the transaction has locked.
-pub fn append_entry(storage: &mut Storage, head: Head, entry: &HistoryEntry) -> Result<()> {
-    let version = head.version + 1;
-    put_value(storage, HISTORY, get_entry_key(version), entry)?;
-    put_value(storage, HISTORY, get_head_key(), &Head { version, ..head })?;
-    if version > RETAINED_ENTRY_COUNT {
-        delete_value(storage, HISTORY, get_entry_key(version - RETAINED_ENTRY_COUNT))?;
-    }
-
-    Ok(())
-}
-
-pub fn delete_entries_through(storage: &mut Storage, last_version: u64) -> Result<()> {
-    let mut versions = last_version.saturating_sub(RETAINED_ENTRY_COUNT) + 1..=last_version;
-    versions.try_for_each(|version| delete_value(storage, HISTORY, get_entry_key(version)))
 }
 
 /// Creates the system tables in a new cluster.

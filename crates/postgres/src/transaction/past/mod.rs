@@ -13,9 +13,10 @@ use waterline_types::{Lsn, TableId};
 
 use self::rows::PastCatalog;
 use crate::access::{relation, table};
-use crate::ddl::locks::dependencies::{add_nested_types, list_nested_types};
 use crate::pg::ffi::{get_attributes, with_temporary_context};
 use crate::pg::settings;
+use crate::transaction::catalog::nested_types::{add_nested_types, list_nested_types};
+use crate::transaction::catalog::progress::get_schema_lsn;
 use crate::transaction::catalog::{self, get_form, has_new_storage};
 
 /// Returns the storage that a table or a complete index had at `lsn`.
@@ -47,7 +48,7 @@ pub unsafe fn exists_at(relation: Relation, lsn: Lsn) -> bool {
     let is_current = match has_new_storage(relation) {
         true if table::is_built_above(relation::get_storage_id(relation), lsn) => return false,
         true => settings::get_read_lsn().is_none(),
-        false => lsn >= crate::ddl::get_schema_lsn() && relation::get_past_lsn().is_none(),
+        false => lsn >= get_schema_lsn() && relation::get_past_lsn().is_none(),
     };
     is_current || has_storage_of_position(relation, lsn)
 }
@@ -57,7 +58,7 @@ unsafe fn has_storage_of_position(relation: Relation, lsn: Lsn) -> bool {
     let oid = (*relation).rd_id;
     let table = relation::open_relation((*relation).rd_index.as_ref().map_or(oid, |index| index.indrelid));
     let layout = relation::get_layout(table.as_ptr());
-    if lsn >= crate::ddl::get_schema_lsn() {
+    if lsn >= get_schema_lsn() {
         return layout.id == relation::get_storage_id(table.as_ptr()) && !has_new_storage(relation);
     }
     // After a wait for TRUNCATE, PostgreSQL reads no rows. The catalog does not distinguish TRUNCATE from other rewrites.

@@ -8,8 +8,8 @@
 //! **Invariant.** The client sees nothing, and nothing happens that cannot be repeated, before the reads are validated.
 //! Whatever might break that calls `barrier::prepare_side_effect` first.
 
+mod function_classes;
 mod sequences;
-mod side_effects;
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_char};
@@ -20,18 +20,18 @@ use waterline_ipc::block_on;
 use waterline_ipc::dispatch::{Attempt, Outcome, SequenceValueList};
 use waterline_transaction::request::{CommitRequest, Request};
 
+pub use self::function_classes::{FunctionClass, get_function_class, is_stateless_function};
 pub use self::sequences::{
-    discard_sequence_values, has_sequence_grant, record_sequence_grant, return_sequence_value, return_unused_values,
-    take_sequence_value,
+    PENDING_RETURNS, discard_sequence_values, has_sequence_grant, queue_returns, record_sequence_grant,
+    return_sequence_value, return_unused_values, take_sequence_value,
 };
-pub use self::side_effects::{check_result_relations, is_stateless_function, prepare_call};
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
-use crate::session::pool::{self, output};
+use crate::session::pool::output;
 use crate::transaction::catalog::{FIRST_USER_OID, progress};
 use crate::transaction::waits::queue_waits;
-use crate::transaction::{self, snapshot};
+use crate::transaction::{self, interrupts, snapshot};
 
 /// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
 const MAX_CHANGED_ROWS: f64 = 16.0;
@@ -66,7 +66,7 @@ static NEXT_LOG_HOOK: BackendLocal<Cell<pg_sys::emit_log_hook_type>> = BackendLo
 
 pub unsafe fn install_hooks() {
     NEXT_LOG_HOOK.set((&raw mut pg_sys::emit_log_hook).replace(Some(filter_log_entry)));
-    side_effects::install_hooks();
+    function_classes::install_hooks();
 }
 
 #[inline]
@@ -186,7 +186,7 @@ unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
 /// Must run before each statement. The first one of a batch may begin a speculation.
 #[inline]
 pub unsafe fn begin_statement(statement: &pg_sys::PlannedStmt) {
-    pool::interrupts::check_statement_start(statement.utilityStmt);
+    interrupts::check_statement_start(statement.utilityStmt);
     match MODE.get() {
         Mode::Repeatable(attempt) => begin_speculation(statement, attempt),
         _ if statement.commandType == CmdType::CMD_UTILITY && !is_worth_speculating(statement) => validate(),

@@ -29,6 +29,18 @@ static VALUES: BackendLocal<RefCell<Vec<RecordedValue>>> = BackendLocal::new(Ref
 /// For each sequence with CACHE 1, what undoes the last consecutive grants to this attempt.
 static RETURNS: BackendLocal<RefCell<Vec<SequenceReturn>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
+/// These are sent with the next request, or when the outermost statement ends.
+pub static PENDING_RETURNS: BackendLocal<RefCell<Vec<SequenceReturn>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+/// Each of `returns` replaces a queued one for the same grant, whose values it must include.
+pub fn queue_returns(returns: impl IntoIterator<Item = SequenceReturn>) {
+    let mut pending_returns = PENDING_RETURNS.borrow_mut();
+    for unused in returns {
+        pending_returns.retain(|pending| pending.last_grant != unused.last_grant);
+        pending_returns.push(unused);
+    }
+}
+
 /// Returns the next value that an earlier attempt took, or else a new one from `generate_value`. `sequence` is a
 /// relfilenumber, which RESTART changes.
 #[inline]
@@ -91,7 +103,7 @@ pub(super) fn set_unused_values(values: SequenceValueList) {
                 let grant_lsn = Some(get_state().sequence_ranges.get_grant_lsn(SequenceId(sequence)));
                 VALUES.borrow_mut().push(RecordedValue { sequence: sequence.into(), value, grant_lsn });
             }
-            TakenSequenceValues::Ordered(unused) => crate::access::sequence::queue_returns([unused]),
+            TakenSequenceValues::Ordered(unused) => queue_returns([unused]),
         }
     }
 }

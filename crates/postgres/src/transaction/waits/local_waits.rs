@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use pgrx::pg_sys::{self, LOCKMODE, PGPROC};
 
-use crate::transaction::block_locks;
+use crate::transaction::block_locks::{self, PROXY_PID};
 
 pub struct LocalWait {
     pub waiter: *mut PGPROC,
-    lock: *mut pg_sys::LOCK,
-    start_time: u64,
+    pub(super) lock: *mut pg_sys::LOCK,
+    pub(super) start_time: u64,
     pub holder_pid: i32,
     /// The other process does not hold the lock, but is ahead in its queue.
     pub is_queued_behind: bool,
@@ -110,4 +110,29 @@ pub unsafe fn list_local_waits() -> Vec<LocalWait> {
         }
     }
     waits
+}
+
+/// Returns the processes that hold or await a lock ahead of the waiting process `pid`. A detached block has its session's number.
+pub unsafe fn get_blocking_pids(pid: i32) -> Vec<i32> {
+    block_locks::release_awaited_locks();
+    let array = pgrx::direct_function_call_as_datum(
+        // SAFETY: `direct_function_call_as_datum` passes a valid call descriptor.
+        |call| unsafe { pg_sys::pg_blocking_pids(call) },
+        &[Some(pid.into())],
+    );
+    let array = array.expect("pg_blocking_pids does not return null").cast_mut_ptr::<pg_sys::ArrayType>();
+    // The launcher has no database, so it cannot look up the element type as `with_array_elements` does.
+    let dimensions = array.add(1).cast::<i32>();
+    let mut pids = match (*array).ndim {
+        0 => Vec::new(),
+        _ => std::slice::from_raw_parts(dimensions.add(2), *dimensions as usize).to_vec(),
+    };
+    pg_sys::pfree(array.cast());
+    if pids.extract_if(.., |pid| *pid == PROXY_PID).count() > 0
+        && let Some(waiter) = pg_sys::BackendPidGetProc(pid).as_ref()
+        && let Some(lock) = (&raw const waiter.waitLock).read_volatile().as_ref()
+    {
+        pids.extend(block_locks::list_holder_sessions(&{ lock.tag }, waiter.waitLockMode));
+    }
+    pids
 }

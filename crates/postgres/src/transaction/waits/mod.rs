@@ -4,6 +4,7 @@
 //! process asks the page servers about such backends, so a request that does not wait costs nothing.
 
 pub mod epochs;
+pub mod eviction;
 pub mod local_waits;
 pub mod queue_waits;
 pub mod table_waits;
@@ -18,20 +19,14 @@ use waterline_ipc::sessions::FIRST_SESSION_NUMBER;
 use waterline_transaction::Participant;
 use waterline_transaction::request::LockWaits;
 
-use crate::ddl::wait_reporter;
 use crate::transaction::catalog::{shared, store};
 
 /// What PostgreSQL shows for a wait on a row.
 pub const LOCK_WAIT_EVENT: u32 = pg_sys::PG_WAIT_LOCK | pg_sys::LockTagType::LOCKTAG_TRANSACTION;
+/// Marks a backend that waits for another node.
+pub const PEER_WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_MESSAGE_QUEUE_RECEIVE;
 /// Stands for a holder on another node, as it does for a prepared transaction in PostgreSQL.
 const REMOTE_PID: i32 = 0;
-
-pub unsafe fn initialize() {
-    table_waits::install_hooks();
-    if pg_sys::IsPostmasterEnvironment {
-        wait_reporter::register();
-    }
-}
 
 pub fn end_transaction() {
     epochs::end_transaction();
@@ -75,7 +70,7 @@ pub unsafe fn has_external_wait(pids: &BTreeSet<i32>, has_only_row_waits: impl F
                     !waits.as_ref().is_ok_and(|waits| list_holder_pids(waits, process.pid).is_subset(pids))
                         && !has_only_row_waits(process.pid)
                 }
-                event => [crate::ddl::peers::PEER_WAIT_EVENT, pg_sys::PG_WAIT_EXTENSION].contains(&event),
+                event => [PEER_WAIT_EVENT, pg_sys::PG_WAIT_EXTENSION].contains(&event),
             }
     })
 }
@@ -95,7 +90,7 @@ fn list_holder_pids(waits: &LockWaits, pid: i32) -> BTreeSet<i32> {
 pub unsafe fn list_blocking_pids(pid: i32) -> Vec<i32> {
     let process = pg_sys::BackendPidGetProc(pid);
     if pid < FIRST_SESSION_NUMBER && (process.is_null() || !is_waiting_for_storage(process)) {
-        let holder_pids = crate::ddl::locks::get_blocking_pids(pid);
+        let holder_pids = local_waits::get_blocking_pids(pid);
         return if table_waits::is_unlisted(process) { Vec::new() } else { holder_pids };
     }
     let waits = store::run_separately(|storage| block_on(storage.list_lock_waits()));

@@ -7,12 +7,12 @@ use pg_query::protobuf::{GroupingSetKind, SelectStmt};
 use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Type, bail};
 
-use super::targets::Target;
+use super::targets::{Target, find_referenced_node};
 use crate::sql::expression::{find_extreme_function, resolve_unknown};
 use crate::sql::limits::check_count;
 use crate::sql::plan::{append_columns, build_index_table, build_single_row, create_column, define_column, join_plans};
 use crate::sql::scope::find_column;
-use crate::sql::syntax::{get_unqualified_name, list_row_fields};
+use crate::sql::syntax::{format_syntax, get_unqualified_name, list_row_fields};
 use crate::sql::value::{Value, build_case};
 use crate::sql::{Binder, Result};
 
@@ -107,6 +107,30 @@ impl Grouping {
     }
 }
 
+/// The distinct keys of a GROUP BY clause.
+#[derive(Default)]
+struct GroupingKeys {
+    values: Vec<Value>,
+    /// The syntax of each of `values`, or `None` for a column.
+    syntaxes: Vec<Option<String>>,
+    /// Whether two expressions, such as `price` and `+price`, have one value here. PostgreSQL sets them to NULL separately.
+    has_merged_keys: bool,
+}
+
+impl GroupingKeys {
+    /// Returns the index of `value`, which is the result of `node`.
+    fn find_or_add_key(&mut self, value: Value, node: Option<&Node>) -> usize {
+        let syntax = node.filter(|node| !matches!(node.node, Some(NodeEnum::ColumnRef(_)))).map(format_syntax);
+        if let Some(index) = self.values.iter().position(|other| *other == value) {
+            self.has_merged_keys |= self.syntaxes[index] != syntax;
+            return index;
+        }
+        self.values.push(value);
+        self.syntaxes.push(syntax);
+        self.values.len() - 1
+    }
+}
+
 fn multiply_sets(left: &[GroupingSet], right: &[GroupingSet]) -> Result<Vec<GroupingSet>> {
     check_count(left.len() * right.len(), MAX_SET_COUNT, "grouping sets")?;
     Ok(left.iter().flat_map(|left| right.iter().map(move |right| left | right)).collect())
@@ -114,11 +138,13 @@ fn multiply_sets(left: &[GroupingSet], right: &[GroupingSet]) -> Result<Vec<Grou
 
 impl Binder<'_> {
     pub(super) fn bind_group_clause(&mut self, select: &SelectStmt, targets: &mut [Target]) -> Result<Grouping> {
-        let mut values = Vec::new();
+        let mut keys = GroupingKeys::default();
         let mut sets = Vec::from_iter((!select.group_clause.is_empty()).then(GroupingSet::new));
         for node in &select.group_clause {
-            sets = multiply_sets(&sets, &self.bind_grouping_sets(node, targets, &mut values)?)?;
+            sets = multiply_sets(&sets, &self.bind_grouping_sets(node, targets, &mut keys)?)?;
         }
+        let GroupingKeys { values, has_merged_keys, .. } = keys;
+        let has_ambiguous_keys = has_merged_keys && sets.len() > 1;
         if select.group_distinct {
             sets.sort();
             sets.dedup();
@@ -130,7 +156,7 @@ impl Binder<'_> {
             let mut columns = definition.column_refs().into_iter().cloned().map(Expr::Column);
             count_keys(expression) > 1 || columns.all(|column| column != *expression && count_keys(&column) > 0)
         };
-        if sets.len() > 1 && values.iter().any(is_ambiguous) {
+        if has_ambiguous_keys || (sets.len() > 1 && values.iter().any(is_ambiguous)) {
             bail!(Unsupported, "grouping sets with a constant key, or with a key that is computed from the others");
         }
         let mut grouping =
@@ -146,29 +172,30 @@ impl Binder<'_> {
         &mut self,
         node: &Node,
         targets: &mut [Target],
-        values: &mut Vec<Value>,
+        keys: &mut GroupingKeys,
     ) -> Result<Vec<GroupingSet>> {
         let Some(NodeEnum::GroupingSet(clause)) = &node.node else {
             let mut set = GroupingSet::new();
             for node in list_row_fields(node) {
                 // Here an input column takes precedence over an output column of the same name.
                 let columns = &self.get_scope().namespace.columns;
-                let value = match get_unqualified_name(node).map_or(Ok(None), |name| find_column(columns, name))? {
-                    Some(value) => value.clone(),
-                    None => resolve_unknown(self.bind_target_reference(node, targets)?),
-                };
-                set.insert(values.iter().position(|other| *other == value).unwrap_or_else(|| {
-                    values.push(value);
-                    values.len() - 1
-                }));
-                check_count(values.len(), crate::sql::limits::MAX_LIST_LENGTH, "items in a clause")?;
+                let (value, source) =
+                    match get_unqualified_name(node).map_or(Ok(None), |name| find_column(columns, name))? {
+                        Some(value) => (value.clone(), None),
+                        None => (
+                            resolve_unknown(self.bind_target_reference(node, targets)?),
+                            find_referenced_node(node, targets),
+                        ),
+                    };
+                set.insert(keys.find_or_add_key(value, source));
+                check_count(keys.values.len(), crate::sql::limits::MAX_LIST_LENGTH, "items in a clause")?;
             }
             return Ok(vec![set]);
         };
         let mut sets =
             if clause.kind() == GroupingSetKind::GroupingSetSets { Vec::new() } else { vec![GroupingSet::new()] };
         for node in &clause.content {
-            let mut item = self.descend_level(|binder| binder.bind_grouping_sets(node, targets, values))?;
+            let mut item = self.descend_level(|binder| binder.bind_grouping_sets(node, targets, keys))?;
             match clause.kind() {
                 GroupingSetKind::GroupingSetRollup => item = multiply_sets(&sets[sets.len() - 1..], &item)?,
                 GroupingSetKind::GroupingSetCube => item = multiply_sets(&sets, &item)?,

@@ -235,12 +235,9 @@ impl Build {
 impl Drop for Build {
     fn drop(&mut self) {
         let end_job = |storage: &mut Storage| {
-            // Another node may have completed the job while this one was paused. The index is then valid.
-            if let Some(job) = self.job {
-                store::fetch_current_control_state(storage)?.bulk.require_job(job)?;
-            }
             // Its entries would keep the values of deleted rows.
             storage.add_catalog_change(CatalogChange::EndIndexMaintenance(self.layout.id));
+            // This rejects the commit if another node has completed the job, so that its index stays maintained.
             self.job.inspect(|&job| storage.add_catalog_change(CatalogChange::Job(JobChange::Abort(job))));
             store::commit(storage)
         };

@@ -1,0 +1,251 @@
+//! Executor hooks. They register snapshots, tell scans what their plan needs, and check buffered inserts before anything
+//! could show that a duplicate was accepted.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, QueryDesc};
+
+use super::functions::exported_snapshot;
+use super::replication;
+use crate::access::executor::{
+    StatementKind, StatementScope, cursor_plan, get_query_depth, hints, is_statement_error, notices, past_position,
+    result_rows, reuse,
+};
+use crate::access::{ctid, relation, sequence, table};
+use crate::ddl;
+use crate::pg::ffi;
+use crate::pg::local::BackendLocal;
+use crate::pg::settings::ReadLsnScope;
+use crate::session::lease_checks::check_lease;
+use crate::session::{notifications, pool};
+use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
+use crate::transaction::catalog::local_snapshots;
+use crate::transaction::waits::table_waits;
+use crate::transaction::{self, handle, interrupts, parallel, snapshot, speculation};
+
+static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_FINISH_HOOK: BackendLocal<Cell<pg_sys::ExecutorFinish_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_END_HOOK: BackendLocal<Cell<pg_sys::ExecutorEnd_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_UTILITY_HOOK: BackendLocal<Cell<pg_sys::ProcessUtility_hook_type>> = BackendLocal::new(Cell::new(None));
+
+pub unsafe fn install_hooks() {
+    NEXT_START_HOOK.set((&raw mut pg_sys::ExecutorStart_hook).replace(Some(start_query)));
+    NEXT_RUN_HOOK.set((&raw mut pg_sys::ExecutorRun_hook).replace(Some(run_query)));
+    NEXT_FINISH_HOOK.set((&raw mut pg_sys::ExecutorFinish_hook).replace(Some(finish_query)));
+    NEXT_END_HOOK.set((&raw mut pg_sys::ExecutorEnd_hook).replace(Some(end_query)));
+    NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
+    reuse::install_hooks();
+    notices::install_plugin();
+}
+
+/// Runs a step of a statement, and checks its inserts unless a later check is indistinguishable.
+///
+/// Inside a function the outer statement checks them, unless an exception handler could catch the error in between.
+/// A speculation leaves them to its validation, which precedes its output. `query` is null for a utility statement.
+unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step: impl FnOnce()) {
+    let scopes = (
+        StatementScope::enter(kind),
+        ReadLsnScope::follow_setting(),
+        sequence::StatementScope::enter(query.as_ref().map(|query| &*query.plannedstmt)),
+    );
+    let result = catch_unwind(AssertUnwindSafe(step));
+    drop(scopes);
+    if let Err(panic) = result {
+        // A heap would have reported an earlier duplicate instead of this error.
+        if is_statement_error(&*panic) {
+            prepare_side_effect(SideEffect::Ordered);
+        }
+        resume_unwind(panic);
+    }
+    pool::check_changed_settings();
+    let defers_checks = || {
+        transaction::with_active(|transaction| transaction.can_defer_checks()) == Some(true)
+            || query.as_ref().is_some_and(|query| pool::checks::try_defer_checks(query))
+    };
+    if transaction::is_in_subtransaction() || get_query_depth() == 0 && !defers_checks() {
+        prepare_side_effect(SideEffect::Ordered);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
+    let _read_lsn = ReadLsnScope::follow_setting();
+    check_lease(std::ptr::null());
+    local_snapshots::align_cached_plan(&mut *query);
+    // Compiled expressions call built-in functions by symbol, which would bypass the wrappers of `builtin`.
+    (*(*query).plannedstmt).jitFlags = 0;
+    speculation::begin_statement(&*(*query).plannedstmt);
+    let is_explain_only = flags as u32 & pg_sys::EXEC_FLAG_EXPLAIN_ONLY != 0;
+    let is_cursor = pg_sys::ActivePortal
+        .as_ref()
+        .is_some_and(|portal| portal.status == pg_sys::PortalStatus::PORTAL_DEFINED && *portal.name != 0);
+    if is_cursor {
+        cursor_plan::remove_offload_if_updatable(&mut *query);
+    }
+    let may_reuse = !is_explain_only && !is_cursor && NEXT_START_HOOK.get().is_none() && NEXT_END_HOOK.get().is_none();
+    let scope = StatementScope::enter(StatementKind::Query);
+    match NEXT_START_HOOK.get() {
+        _ if may_reuse => reuse::start_executor(query, flags),
+        Some(hook) => ffi::call_guarded!(hook(query, flags)),
+        None => pg_sys::standard_ExecutorStart(query, flags),
+    }
+    drop(scope);
+    past_position::start_query(query);
+    if is_explain_only {
+        return;
+    }
+    if ctid::reads_identifiers((*query).plannedstmt) {
+        handle::expose_identifiers();
+    }
+    ddl::check_query_locks(&*(*query).plannedstmt);
+    // A nested query may share its snapshot with a scan that has begun.
+    if get_query_depth() == 0 {
+        snapshot::align_query_snapshot(&*query);
+    }
+    snapshot::register_query((*query).snapshot, is_cursor);
+    check_result_relations((*query).estate);
+    if !may_reuse {
+        hints::annotate_plan(query, flags, is_cursor);
+    }
+}
+
+/// Checks the tables that a starting query writes.
+unsafe fn check_result_relations(state: *mut pg_sys::EState) {
+    if speculation::is_speculating()
+        && ffi::iter_pointers::<pg_sys::ResultRelInfo>((*state).es_opened_result_relations)
+            .any(|target| !relation::is_stored((*target).ri_RelationDesc))
+    {
+        prepare_side_effect(SideEffect::Unrepeatable);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
+    past_position::end_query(query);
+    match NEXT_END_HOOK.get() {
+        Some(hook) => ffi::call_guarded!(hook(query)),
+        None => reuse::end_executor(query),
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
+    check_lease(std::ptr::null());
+    // A suspended portal resumes without `start_query`.
+    interrupts::check_statement_start(std::ptr::null());
+    ddl::locks::advisory::record_query();
+    let _interceptor = result_rows::RowInterceptor::install((*query).dest);
+    run_statement_step(StatementKind::from_query(query, row_count), query, || {
+        past_position::run_query(query, || {
+            parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {
+                Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
+                None => pg_sys::standard_ExecutorRun(query, direction, row_count),
+            })
+        });
+    });
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn finish_query(query: *mut QueryDesc) {
+    run_statement_step(StatementKind::Query, query, || match NEXT_FINISH_HOOK.get() {
+        Some(hook) => ffi::call_guarded!(hook(query)),
+        None => pg_sys::standard_ExecutorFinish(query),
+    });
+}
+
+/// DDL also waits on other nodes, where no snapshot would get a position. So those that may read afterwards get one first: the
+/// snapshots of enclosing statements, and that of `statement` if it runs a query or a user's expression.
+unsafe fn prepare_utility_waits(statement: *mut pg_sys::Node, context: pg_sys::ProcessUtilityContext::Type) {
+    use pg_sys::NodeTag::{T_AlterDomainStmt, T_AlterTableStmt, T_LockStmt, T_RefreshMatViewStmt, T_TruncateStmt};
+    use pg_sys::ProcessUtilityContext::{PROCESS_UTILITY_SUBCOMMAND, PROCESS_UTILITY_TOPLEVEL};
+    let tag = (*statement).type_;
+    let may_read_after_wait = match context {
+        PROCESS_UTILITY_TOPLEVEL => matches!(tag, T_AlterDomainStmt | T_AlterTableStmt | T_RefreshMatViewStmt),
+        PROCESS_UTILITY_SUBCOMMAND => false,
+        _ => {
+            matches!(tag, T_LockStmt | T_TruncateStmt)
+                || pg_sys::GetCommandLogLevel(statement) == pg_sys::LogStmtLevel::LOGSTMT_DDL
+        }
+    };
+    if may_read_after_wait && table_waits::is_client_backend() {
+        prepare_wait();
+    }
+}
+
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn run_utility(
+    statement: *mut pg_sys::PlannedStmt,
+    text: *const c_char,
+    is_read_only_tree: bool,
+    context: pg_sys::ProcessUtilityContext::Type,
+    parameters: pg_sys::ParamListInfo,
+    environment: *mut pg_sys::QueryEnvironment,
+    destination: *mut pg_sys::DestReceiver,
+    completion: *mut pg_sys::QueryCompletion,
+) {
+    let run_statement = |plan: *mut pg_sys::PlannedStmt, is_read_only, context| match NEXT_UTILITY_HOOK.get() {
+        _ if notifications::try_run_statement((*plan).utilityStmt) => {}
+        Some(hook) => ffi::call_guarded!(hook(
+            plan,
+            text,
+            is_read_only,
+            context,
+            parameters,
+            environment,
+            destination,
+            completion
+        )),
+        None => pg_sys::standard_ProcessUtility(
+            plan,
+            text,
+            is_read_only,
+            context,
+            parameters,
+            environment,
+            destination,
+            completion,
+        ),
+    };
+    replication::run_utility((*statement).utilityStmt, context, || {
+        let _read_lsn = ReadLsnScope::follow_setting();
+        check_lease((*statement).utilityStmt);
+        speculation::begin_statement(&*statement);
+        pool::prepare_utility(&*statement, text);
+        prepare_side_effect(SideEffect::Ordered);
+        match (*(*statement).utilityStmt).type_ {
+            pg_sys::NodeTag::T_ConstraintsSetStmt => table::record_constraint_setting(),
+            pg_sys::NodeTag::T_CopyStmt if (*(*statement).utilityStmt.cast::<pg_sys::CopyStmt>()).is_from => {
+                snapshot::prepare_copy()
+            }
+            _ => {}
+        }
+        // In an aborted transaction the failed statement's snapshot is still active.
+        if pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {
+            snapshot::register_query(pg_sys::GetActiveSnapshot(), false);
+        }
+        prepare_utility_waits((*statement).utilityStmt, context);
+        let _suspension = past_position::suspend_for_validation((*statement).utilityStmt);
+        run_statement_step(StatementKind::Utility, std::ptr::null(), || {
+            if exported_snapshot::is_import((*statement).utilityStmt) {
+                let lsn =
+                    exported_snapshot::run_import(statement, |local_plan| run_statement(local_plan, false, context));
+                // The indexes and the storage that a plan reads depend on the position.
+                pg_sys::ResetPlanCache();
+                snapshot::import_position(lsn);
+            } else if !sequence::run_copy(statement, text, environment, completion) {
+                sequence::track_added_identities((*statement).utilityStmt, || {
+                    ddl::run_utility(statement, is_read_only_tree, context, |plan, is_read_only, context| {
+                        ddl::record_row_count((*plan).utilityStmt, completion, || {
+                            run_statement(plan, is_read_only, context);
+                        });
+                    });
+                });
+            }
+        });
+    });
+}
