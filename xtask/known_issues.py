@@ -1,4 +1,4 @@
-"""Generates docs/known-issues.md from the `xfail` marks of the tests."""
+"""Generates the list in the README's "Known issues" section from the `xfail` marks of the tests."""
 
 import argparse
 import ast
@@ -7,12 +7,18 @@ from collections.abc import Iterator
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[1]
-PAGE_PATH = REPOSITORY_DIRECTORY / "docs/known-issues.md"
-HEADINGS = {"lost data": "Lost or corrupt data", "wrong answer": "Wrong answers", "hang": "Hangs", "other": "Other"}
-INTRODUCTION = """# Known issues
-
-Each has a test that is expected to fail. `cargo xtask known-issues` generates this page from the `xfail` marks.
-"""
+README_PATH = REPOSITORY_DIRECTORY / "README.md"
+# The categories, worst first.
+HEADINGS = {
+    "lost data": "Lost or corrupt data",
+    "security": "Security",
+    "wrong answer": "Wrong answers",
+    "crash": "Crashes",
+    "hang": "Hangs",
+    "other": "Other",
+}
+START_MARKER = "<!-- `cargo xtask known-issues` generates this list from the tests' `xfail` marks. -->\n"
+END_MARKER = "\n<!-- End of the generated list. -->\n"
 
 
 def iter_reasons(test_path: Path) -> Iterator[tuple[str, str]]:
@@ -32,26 +38,32 @@ def iter_reasons(test_path: Path) -> Iterator[tuple[str, str]]:
             yield category, description
 
 
-def render_page(repository_directory: Path) -> str:
+def render_list(repository_directory: Path) -> str:
     lines: dict[str, set[str]] = {category: set() for category in HEADINGS}
     for path in (repository_directory / "tests").rglob("test_*.py"):
         for category, description in iter_reasons(path):
-            link = f"[Test](../{path.relative_to(repository_directory)})"
-            lines[category].add(f"- `{path.stem.removeprefix('test_')}`: {description} {link}.\n")
-    return INTRODUCTION + "".join(
-        f"\n## {heading}\n\n" + ("".join(sorted(lines[category])) or "None is known.\n")
+            link = f"[`{path.stem.removeprefix('test_')}`]({path.relative_to(repository_directory)})"
+            lines[category].add(f"- {link}: {description}\n")
+    return "".join(
+        f"\n### {heading}\n\n" + ("".join(sorted(lines[category])) or "None is known.\n")
         for category, heading in HEADINGS.items()
     )
 
 
+def replace_list(readme: str, issue_list: str) -> str:
+    start_index = readme.index(START_MARKER) + len(START_MARKER)
+    return readme[:start_index] + issue_list + readme[readme.index(END_MARKER, start_index) :]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--check", action="store_true", help="fail if the page is outdated, and write nothing")
-    page = render_page(REPOSITORY_DIRECTORY)
+    parser.add_argument("--check", action="store_true", help="fail if the list is outdated, and write nothing")
+    readme = README_PATH.read_text()
+    expected_readme = replace_list(readme, render_list(REPOSITORY_DIRECTORY))
     if not parser.parse_args().check:
-        PAGE_PATH.write_text(page)
-    elif PAGE_PATH.read_text() != page:
-        sys.exit("docs/known-issues.md differs from the xfail marks; run `cargo xtask known-issues`")
+        README_PATH.write_text(expected_readme)
+    elif readme != expected_readme:
+        sys.exit("the known issues in README.md differ from the xfail marks; run `cargo xtask known-issues`")
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 import pytest
 
-from xtask.known_issues import render_page
+from xtask.known_issues import END_MARKER, START_MARKER, render_list, replace_list
 from xtask.layers import list_errors
 from xtask.release_notes import merge_changelog, write_journal_index
 
@@ -38,15 +38,20 @@ def test_unused_exception_is_an_error(tmp_path):
 def test_known_issue_is_listed_once_in_its_category(tmp_path):
     source = 'REASON = "hang: It waits."\nA = pytest.mark.xfail(reason=REASON)\nB = pytest.mark.xfail(reason=REASON)'
     write_files(tmp_path, {"tests/log/test_stall.py": source})
-    expected = "## Hangs\n\n- `stall`: It waits. [Test](../tests/log/test_stall.py).\n\n## Other\n\nNone is known.\n"
-    assert render_page(tmp_path).endswith(expected)
+    expected = "### Hangs\n\n- [`stall`](tests/log/test_stall.py): It waits.\n\n### Other\n\nNone is known.\n"
+    assert render_list(tmp_path).endswith(expected)
+
+
+def test_generated_list_replaces_only_the_previous_one():
+    readme = f"before\n{START_MARKER}old\n{END_MARKER}after\n"
+    assert replace_list(readme, "new\n") == readme.replace("old", "new")
 
 
 @pytest.mark.parametrize("arguments", ['reason="known issue"', "strict=True", "reason=IMPORTED"])
 def test_mark_without_category_is_an_error(tmp_path, arguments):
     write_files(tmp_path, {"tests/test_stall.py": f"pytest.mark.xfail({arguments})"})
     with pytest.raises(ValueError, match=r"test_stall\.py:1: the xfail reason"):
-        render_page(tmp_path)
+        render_list(tmp_path)
 
 
 def test_release_merges_changelog_fragments(tmp_path):

@@ -25,7 +25,7 @@ enum Command {
     Test(Forwarded),
     /// Run rustfmt, Clippy, ruff and mypy, and check the extension's layers and the known issues
     Lint,
-    /// Generate docs/known-issues.md from the tests' xfail marks
+    /// Generate the README's known issues from the tests' xfail marks
     KnownIssues,
     /// Merge changelog/ into CHANGELOG.md under the heading NAME, and generate the journal's index
     ReleaseNotes { name: String },

@@ -12,7 +12,7 @@ MAX_BACKENDS = 10
 
 @pytest.mark.xfail(
     strict=True,
-    reason="other: The waiters of a table lock or an advisory lock can take all of a node's `max_backends`, "
+    reason="hang: The waiters of a table lock or an advisory lock can take all of a node's `max_backends`, "
     "and other statements then time out in the queue.",
 )
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import pytest
 from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
 XFAIL_REASON = (
-    "other: A very large row takes log nodes, page servers and the transcoder past their `memory_budget`. The "
+    "crash: A very large row takes log nodes, page servers and the transcoder past their `memory_budget`. The "
     "transcoder needs about nine times the row's size, and the others about five."
 )
 BUDGET_MIB = 512

@@ -4,7 +4,7 @@ import pytest
 
 from harness import Cluster, wire
 
-XFAIL_REASON = "other: The CONNECTION LIMIT of a role or database applies to each compute node separately."
+XFAIL_REASON = "security: The CONNECTION LIMIT of a role or database applies to each compute node separately."
 
 
 def get_second_login_error(cluster: Cluster, second_node_index: int) -> str | None:
