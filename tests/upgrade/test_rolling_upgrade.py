@@ -28,6 +28,12 @@ FORMAT_3_HELLO = b"+\x00\x00\x00WTRL\x03\nLogRequest\x190123456789abcdef-secret-
 UNSUPPORTED_ERROR_PREFIX = b"\x01\x14"
 
 
+@pytest.fixture(autouse=True)
+def select_current_release(monkeypatch: pytest.MonkeyPatch) -> None:
+    """New clusters get version 4, so that the tests pass the gates of version 5."""
+    monkeypatch.setenv(SIMULATION_VARIABLE, CURRENT_RELEASE)
+
+
 def read_manifest_version(cluster: Cluster) -> int:
     """Returns the format version of the newest delta."""
     return int.from_bytes(max(cluster.list_objects("manifest/deltas/" + "[0-9]" * 20)).read_bytes()[4:8], "little")

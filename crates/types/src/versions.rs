@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Result, error};
 
-const BUILD_VERSIONS: VersionRange = VersionRange { min: 4, max: 4 };
+const BUILD_VERSIONS: VersionRange = VersionRange { min: 4, max: 5 };
 /// In a development build, `MIN-MAX` in this variable replaces [`BUILD_VERSIONS`], so that tests can run a later release.
 const SIMULATION_VARIABLE: &str = "WATERLINE_SIMULATED_VERSIONS";
 
