@@ -12,6 +12,7 @@ import pytest
 
 from harness import Cluster
 from harness.cluster import format_settings
+from harness.fail_points import DIRECTORY_VARIABLE, FailPoints
 from harness.minio_server import MinioServer, start_minio
 
 CORES_PER_CLUSTER = 3
@@ -106,6 +107,16 @@ def cluster(start_cluster) -> Cluster:
 def shared_cluster(start_shared_cluster) -> Cluster:
     """A default cluster that the module's tests share. They must use distinct table names and inject no faults."""
     return start_shared_cluster()
+
+
+@pytest.fixture
+def fail_points(monkeypatch: pytest.MonkeyPatch) -> Iterator[FailPoints]:
+    """Controls the processes that start after it, so it must precede `cluster` among a test's parameters."""
+    with tempfile.TemporaryDirectory(prefix="waterline-fail-points-") as directory:
+        # Under root, PostgreSQL runs as another user.
+        Path(directory).chmod(0o777)
+        monkeypatch.setenv(DIRECTORY_VARIABLE, directory)
+        yield FailPoints(Path(directory))
 
 
 @pytest.fixture(scope="session")

@@ -25,7 +25,7 @@ use tokio::process::{Child, Command};
 use waterline_protocol::NodeContext;
 use waterline_protocol::config::Secret;
 use waterline_protocol::reloader::RELOAD_INTERVAL;
-use waterline_types::Lsn;
+use waterline_types::{Lsn, fail_points};
 
 use crate::frontend::probe_postmaster;
 use account::Account;
@@ -128,6 +128,7 @@ impl Instance {
         let mut command = self.build_command("postgres");
         // The catalog is complete, and COPY needs `PATH` to find a program.
         command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        command.envs(fail_points::get_directory().map(|path| (fail_points::DIRECTORY_VARIABLE, path)));
         command.stdin(crate::block_slots::open_table_file()?);
         let postmaster = command.env("GLIBC_TUNABLES", MALLOC_TUNABLES).spawn()?;
         Ok(Server { instance: self, postmaster })
