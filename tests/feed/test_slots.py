@@ -143,7 +143,8 @@ def test_abandoned_slot_is_invalidated_at_its_limit(cluster: Cluster) -> None:
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="security: A role without REPLICATION can open a replication connection. Its replication commands get 42501.",
+    reason="security: A role without REPLICATION can open a replication connection. Its replication commands "
+    "get 42501.",
 )
 def test_login_requires_replication_attribute(cluster: Cluster) -> None:
     cluster.query("CREATE ROLE ordinary LOGIN PASSWORD 'secret'")

@@ -7,8 +7,8 @@ from harness import Cluster
 
 @pytest.mark.xfail(
     strict=True,
-    reason="wrong answer: The `pg_stat_xact_*` views omit the earlier statements of a transaction block, and `n_live_tup` "
-    "counts the rows of a block that was rolled back. Set `waterline.enable_detached_blocks` to off.",
+    reason="wrong answer: The `pg_stat_xact_*` views omit the earlier statements of a transaction block, and "
+    "`n_live_tup` counts the rows of a block that was rolled back. Set `waterline.enable_detached_blocks` to off.",
 )
 def test_inserts_of_earlier_statements_are_counted(start_cluster):
     cluster: Cluster = start_cluster({"settings.max_backends": 1}, computes=1)
