@@ -61,6 +61,10 @@ pub fn raise_unknown_xmax() -> ! {
     )
 }
 
+pub fn raise_unknown_version_column() -> ! {
+    raise_unsupported("reading xmin, cmin or cmax", "For optimistic locking, keep a version column.")
+}
+
 #[repr(C)]
 pub struct RowSlot {
     base: pg_sys::VirtualTupleTableSlot,
@@ -70,6 +74,8 @@ pub struct RowSlot {
     value_context: pg_sys::MemoryContext,
     pub is_own_write: bool,
     pub xmax: Xmax,
+    /// See `permit_xmin_read`.
+    is_xmin_readable: bool,
     pub hints: ScanHints,
 }
 
@@ -109,7 +115,7 @@ pub unsafe fn clear_slot(slot: *mut TupleTableSlot) {
 pub unsafe fn store_row(slot: *mut TupleTableSlot, codec: &RowCodec, row: RowRef<'_>, identifier: ItemPointerData) {
     clear_slot(slot);
     let slot_context = (*slot).tts_mcxt;
-    let RowSlot { buffer, buffer_capacity, value_context, is_own_write, xmax, .. } =
+    let RowSlot { buffer, buffer_capacity, value_context, is_own_write, xmax, is_xmin_readable, .. } =
         as_row_slot(slot).expect("a stored table is read into its own kind of slot");
     let size = codec.get_decoded_size(row.row);
     if size > *buffer_capacity {
@@ -123,7 +129,7 @@ pub unsafe fn store_row(slot: *mut TupleTableSlot, codec: &RowCodec, row: RowRef
     if !value_context.is_null() {
         pg_sys::MemoryContextReset(*value_context);
     }
-    (*is_own_write, *xmax) = (matches!(row.origin, Origin::Own { .. }), Xmax::Unknown);
+    (*is_own_write, *xmax, *is_xmin_readable) = (matches!(row.origin, Origin::Own { .. }), Xmax::Unknown, false);
     let mut get_context = || {
         if value_context.is_null() {
             *value_context = ffi::create_context(slot_context, c"Waterline slot values");
@@ -164,16 +170,24 @@ unsafe extern "C-unwind" fn release_slot(slot: *mut TupleTableSlot) {
     }
 }
 
-/// The planner refuses SQL that reads `xmin`, so only ON CONFLICT does, to recognize the transaction's own rows.
+/// Allows one read of `xmin`. ON CONFLICT reads it as soon as it finds the row in `slot` invisible, to recognize an own write.
+pub unsafe fn permit_xmin_read(slot: *mut TupleTableSlot) {
+    as_row_slot(slot).into_iter().for_each(|slot| slot.is_xmin_readable = true);
+}
+
+/// The planner's check of system columns does not cover policies and the conditions of triggers.
 #[pg_guard]
 unsafe extern "C-unwind" fn get_system_attribute(
     slot: *mut TupleTableSlot,
     attribute: c_int,
     is_null: *mut bool,
 ) -> Datum {
-    let slot = &*slot.cast::<RowSlot>();
+    let slot = &mut *slot.cast::<RowSlot>();
     *is_null = false;
     let transaction_id = match attribute {
+        pg_sys::MinTransactionIdAttributeNumber if !std::mem::take(&mut slot.is_xmin_readable) => {
+            raise_unknown_version_column()
+        }
         pg_sys::MinTransactionIdAttributeNumber if slot.is_own_write => pg_sys::GetCurrentTransactionId(),
         pg_sys::MinTransactionIdAttributeNumber => pg_sys::FrozenTransactionId,
         pg_sys::MaxTransactionIdAttributeNumber => match slot.xmax {
@@ -181,7 +195,7 @@ unsafe extern "C-unwind" fn get_system_attribute(
             Xmax::Zero => pg_sys::InvalidTransactionId,
             Xmax::OwnLock => pg_sys::GetCurrentTransactionId(),
         },
-        _ => raise_unsupported("reading cmin or cmax", "Row versions have no command identifiers."),
+        _ => raise_unknown_version_column(),
     };
     transaction_id.into_inner().into()
 }

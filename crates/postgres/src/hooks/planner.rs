@@ -86,7 +86,7 @@ unsafe fn check_system_columns(
                 }
             }
             pg_sys::TableOidAttributeNumber => {}
-            _ => raise_unsupported("reading xmin, cmin or cmax", "For optimistic locking, keep a version column."),
+            _ => crate::access::slot::raise_unknown_version_column(),
         }
     }
 }

@@ -28,11 +28,14 @@ pub unsafe fn iter_integers(list: *const pg_sys::List) -> impl Iterator<Item = i
     get_cells(list).iter().map(|cell| cell.int_value)
 }
 
-/// Iterates over the attribute numbers in a set that `pull_varattnos` built.
-pub unsafe fn iter_attribute_numbers(set: *const pg_sys::Bitmapset) -> impl Iterator<Item = i32> {
+pub unsafe fn iter_members(set: *const pg_sys::Bitmapset) -> impl Iterator<Item = i32> {
     let get_next = move |member| Some(pg_sys::bms_next_member(set, member)).filter(|&next| next >= 0);
     std::iter::successors(get_next(-1), move |&member| get_next(member))
-        .map(|member| member + pg_sys::FirstLowInvalidHeapAttributeNumber)
+}
+
+/// Iterates over the attribute numbers in a set that `pull_varattnos` built.
+pub unsafe fn iter_attribute_numbers(set: *const pg_sys::Bitmapset) -> impl Iterator<Item = i32> {
+    iter_members(set).map(|member| member + pg_sys::FirstLowInvalidHeapAttributeNumber)
 }
 
 pub unsafe fn get_triggers<'a>(relation: pg_sys::Relation) -> &'a [pg_sys::Trigger] {

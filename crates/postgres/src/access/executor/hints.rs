@@ -53,7 +53,9 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
         set_lock_hints(root, can_lock_ahead);
     } else if can_lock_ahead && !scan::has_unstable_subplan((*query).estate) {
         let subplans = ffi::iter_pointers::<PlanState>((*(*query).estate).es_subplanstates);
-        subplans.filter(|subplan| !subplan.is_null()).chain([root]).for_each(|root| install_lookahead(root));
+        // Any other subplan may be scanned again, or only in part.
+        let changes = subplans.filter(|&subplan| pgrx::is_a(subplan.cast(), NodeTag::T_ModifyTableState));
+        changes.chain([root]).for_each(|root| install_lookahead(root));
     }
 }
 

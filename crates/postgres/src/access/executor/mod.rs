@@ -7,6 +7,7 @@ mod notices;
 mod past_position;
 mod result_rows;
 mod reuse;
+mod trigger_fields;
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int};

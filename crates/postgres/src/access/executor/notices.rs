@@ -13,8 +13,12 @@ use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 pub unsafe fn install_plugin() {
     let plugin = pg_sys::find_rendezvous_variable(c"PLpgSQL_plugin".as_ptr());
     if (*plugin).is_null() {
-        *plugin =
-            Box::into_raw(Box::new(PLpgSQL_plugin { stmt_beg: Some(begin_statement), ..Default::default() })).cast();
+        *plugin = Box::into_raw(Box::new(PLpgSQL_plugin {
+            func_beg: Some(super::trigger_fields::check_trigger_fields),
+            stmt_beg: Some(begin_statement),
+            ..Default::default()
+        }))
+        .cast();
     }
 }
 

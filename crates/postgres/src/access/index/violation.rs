@@ -75,6 +75,13 @@ unsafe fn describe_row(index: Relation, slot: *mut pg_sys::TupleTableSlot) -> Op
     Evaluator::with(index, |evaluator| evaluator.with_values(slot, |values| describe_values(index, values))?)
 }
 
+/// Must precede the report that `key`, whose insert is not buffered, is a duplicate.
+fn check_committed_duplicate(table: TableId, key: &Bytes) {
+    if !crate::access::table::has_own_write_since(table, key, 0) {
+        snapshot::check_concurrent_insert(table, key);
+    }
+}
+
 /// Reports that the row in `slot`, which is not inserted yet, duplicates `key` of `locked_table`.
 pub unsafe fn raise_duplicate_in_slot(
     layout: &IndexLayout,
@@ -83,9 +90,7 @@ pub unsafe fn raise_duplicate_in_slot(
     slot: *mut pg_sys::TupleTableSlot,
 ) -> ! {
     prepare_side_effect(SideEffect::Ordered);
-    if !crate::access::table::has_own_write_since(locked_table, key, 0) {
-        snapshot::check_concurrent_insert(locked_table, key);
-    }
+    check_committed_duplicate(locked_table, key);
     let index = relation::open_relation(layout.oid);
     raise_duplicate(index.as_ptr(), describe_row(index.as_ptr(), slot))
 }
@@ -174,6 +179,7 @@ pub unsafe fn insert_unique_key(table: TableId, key: &[u8], row: &[u8], command:
         && let Some(violation) = transaction::with_active(|transaction| transaction.take_violation()).flatten()
     {
         if violation.table == table && violation.key == key {
+            check_committed_duplicate(table, &violation.key);
             raise_violation(&violation, Some(Bytes::copy_from_slice(row)));
         } else {
             raise_deferred_violation(violation);

@@ -169,6 +169,12 @@ pub fn lock_provisionally(table: TableId, keys: &[Bytes], mode: LockMode) -> Opt
     request_locks(async |transaction| transaction.lock_provisionally(table, keys, mode).await.map(Some))
 }
 
+/// Locks keys that the statement will insert. Fails if one exists, because only the insert's own check waits for the writers
+/// of the duplicate's row, and it must not hold the key meanwhile.
+pub fn lock_absent_keys(table: TableId, keys: &[Bytes]) -> Option<()> {
+    lock_provisionally(table, keys, LockMode::InsertOrDelete)?.iter().all(Option::is_none).then_some(())
+}
+
 /// Fails if a row has left its key. The executor would then not keep that key locked, and might wait for the new one.
 unsafe fn lock_newest_versions(table: TableId, identifiers: &[ItemPointerData], mode: LockMode) -> Option<()> {
     let rows: Vec<_> = identifiers.iter().map(|&identifier| handle::get_handle(identifier)).collect();

@@ -46,6 +46,65 @@ unsafe extern "C-unwind" fn has_ordered_call(node: *mut Node, postponed_calls: *
             || pg_sys::expression_tree_walker(node, Some(has_ordered_call), postponed_calls))
 }
 
+/// Returns whether `node` reads a parameter that the plan sets, such as the output of an uncorrelated subquery.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn has_executor_parameter(node: *mut Node, context: *mut c_void) -> bool {
+    pgrx::is_a(node, NodeTag::T_Param) && (*node.cast::<pg_sys::Param>()).paramkind == pg_sys::ParamKind::PARAM_EXEC
+        || !node.is_null() && pg_sys::expression_tree_walker(node, Some(has_executor_parameter), context)
+}
+
+/// Returns whether `node` is of a kind that runs a user's code only through the functions that it names.
+unsafe fn is_transparent_node(node: *mut Node) -> bool {
+    use NodeTag::*;
+    match (*node).type_ {
+        // A user's aggregate has support functions, whatever its own language and volatility.
+        T_Aggref => (*node.cast::<pg_sys::Aggref>()).aggfnoid.to_u32() < pg_sys::FirstGenbkiObjectId,
+        T_WindowFunc => (*node.cast::<pg_sys::WindowFunc>()).winfnoid.to_u32() < pg_sys::FirstGenbkiObjectId,
+        T_ArrayCoerceExpr
+        | T_ArrayExpr
+        | T_BoolExpr
+        | T_BooleanTest
+        | T_CaseExpr
+        | T_CaseTestExpr
+        | T_CaseWhen
+        | T_CoalesceExpr
+        | T_CoerceViaIO
+        | T_CollateExpr
+        | T_Const
+        | T_ConvertRowtypeExpr
+        | T_DistinctExpr
+        | T_FieldSelect
+        | T_FieldStore
+        | T_FuncExpr
+        | T_GroupingFunc
+        | T_JsonBehavior
+        | T_JsonConstructorExpr
+        | T_JsonExpr
+        | T_JsonIsPredicate
+        | T_JsonValueExpr
+        | T_List
+        | T_MinMaxExpr
+        | T_NamedArgExpr
+        | T_NullIfExpr
+        | T_NullTest
+        | T_OpExpr
+        | T_Param
+        | T_RangeTblFunction
+        | T_RelabelType
+        | T_RowCompareExpr
+        | T_RowExpr
+        | T_SQLValueFunction
+        | T_ScalarArrayOpExpr
+        | T_SortGroupClause
+        | T_SubPlan
+        | T_SubscriptingRef
+        | T_TargetEntry
+        | T_Var
+        | T_WindowFuncRunCondition => true,
+        _ => false,
+    }
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn may_run_procedure(node: *mut Node, context: *mut c_void) -> bool {
     #[pg_guard]
@@ -57,7 +116,7 @@ unsafe extern "C-unwind" fn may_run_procedure(node: *mut Node, context: *mut c_v
         language != c"internal" && language != c"c"
     }
     !node.is_null()
-        && ((*node).type_ == NodeTag::T_CoerceToDomain
+        && (!is_transparent_node(node)
             || pg_sys::check_functions_in_node(node, Some(is_procedural), context)
             || pg_sys::expression_tree_walker(node, Some(may_run_procedure), context))
 }

@@ -13,10 +13,11 @@ use waterline_transaction::LockMode;
 use waterline_types::TableId;
 
 use super::batch_locks::{
-    LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_all_or_none, lock_conflict_keys, lock_provisionally,
+    LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_absent_keys, lock_all_or_none, lock_conflict_keys,
 };
-use super::early_errors::{PostponedError, needs_input_order, needs_row_order, postpone_error};
+use super::early_errors::{PostponedError, postpone_error};
 use super::insert_keys::SequenceColumns;
+use super::lookahead_safety::{PostponedCalls, can_run_ahead};
 use super::merge::MergeStatement;
 use super::plain_triggers::is_plain_trigger;
 use crate::access::index::{IndexKind, IndexLayout};
@@ -41,9 +42,6 @@ enum Purpose {
     Merge(MergeStatement),
 }
 
-/// The calls of `nextval` that do not run ahead with the rest of the input.
-type PostponedCalls = HashSet<*mut pg_sys::Node>;
-
 /// Lives in the query's memory.
 #[repr(C)]
 struct InputLookahead {
@@ -53,6 +51,8 @@ struct InputLookahead {
     /// The tables whose rows the input returns, ascending by storage id.
     tables: &'static [(TableId, pg_sys::Relation)],
     purpose: Purpose,
+    /// Ascending.
+    postponed_calls: &'static [*mut pg_sys::Node],
     /// Null unless a LIMIT applies to the locked rows.
     limit: *const pg_sys::LimitState,
     skips_locked_rows: bool,
@@ -74,7 +74,7 @@ static LOOKAHEADS: BackendLocal<RefCell<Vec<*mut InputLookahead>>> = BackendLoca
 pub unsafe fn install_input_lookahead(statement: *mut pg_sys::ModifyTableState, mode: Option<LockMode>) {
     let targets = std::slice::from_raw_parts((*statement).resultRelInfo, (*statement).mt_nrels as usize);
     let tables = targets.iter().map(|target| target.ri_RelationDesc);
-    install_lookahead((*statement).ps.lefttree, tables, |postponed_calls| match mode {
+    install_lookahead(statement.cast(), tables, |postponed_calls| match mode {
         None if (*statement).operation == pg_sys::CmdType::CMD_MERGE => {
             MergeStatement::new(statement).map(Purpose::Merge)
         }
@@ -103,17 +103,19 @@ pub unsafe fn install_lock_lookahead(
     if let Some(mark) = ffi::iter_pointers::<pg_sys::ExecAuxRowMark>((*node).lr_arowMarks).next() {
         let purpose = Purpose::LockRows(RowLocking::Select(mode), (*mark).ctidAttNo);
         let table = (*(*mark).rowmark).relation;
-        if let Some(lookahead) = install_lookahead((*node).ps.lefttree, std::iter::once(table), |_| Some(purpose)) {
+        if let Some(lookahead) = install_lookahead(node.cast(), std::iter::once(table), |_| Some(purpose)) {
             ((*lookahead).limit, (*lookahead).skips_locked_rows) = (limit, super::skips_locked_rows((*node).ps.plan));
         }
     }
 }
 
+/// `parent` must never be scanned again, because a rescan does not reset the buffer.
 unsafe fn install_lookahead(
-    node: *mut PlanState,
+    parent: *mut PlanState,
     tables: impl Iterator<Item = pg_sys::Relation> + Clone,
     get_purpose: impl FnOnce(&mut PostponedCalls) -> Option<Purpose>,
 ) -> Option<*mut InputLookahead> {
+    let node = (*parent).lefttree;
     if (*(*node).plan).plan_rows < 2.0
         || !settings::is_input_lookahead_enabled()
         || !tables.clone().all(|table| relation::is_stored(table))
@@ -122,8 +124,7 @@ unsafe fn install_lookahead(
     }
     let mut postponed_calls = PostponedCalls::default();
     let purpose = get_purpose(&mut postponed_calls)?;
-    let calls = if postponed_calls.is_empty() { std::ptr::null_mut() } else { &raw mut postponed_calls };
-    if may_see_changes(node, calls.cast()) {
+    if !can_run_ahead(parent, &postponed_calls) {
         return None;
     }
     crate::access::executor::forbid_reuse();
@@ -137,6 +138,9 @@ unsafe fn install_lookahead(
     tables.sort_unstable();
     let _switch = ffi::ContextSwitch::new(context);
     (&raw mut (*lookahead).tables).write(ffi::copy_slice(&tables));
+    let mut postponed_calls = Vec::from_iter(postponed_calls);
+    postponed_calls.sort_unstable();
+    (&raw mut (*lookahead).postponed_calls).write(ffi::copy_slice(&postponed_calls));
     (&raw mut (*lookahead).last_lock_count).write(None);
     (*lookahead).node = node;
     (*lookahead).slot_context = ffi::create_context(context, c"Waterline lookahead");
@@ -171,92 +175,6 @@ unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Pu
 
 unsafe extern "C-unwind" fn unregister_lookahead(lookahead: *mut c_void) {
     LOOKAHEADS.borrow_mut().retain(|&other| other != lookahead.cast());
-}
-
-/// Returns whether running a subplan of `state` earlier could change its result. Those that change rows are excepted,
-/// since only a scan of their output runs them early.
-pub unsafe fn has_unstable_subplan(state: *mut pg_sys::EState) -> bool {
-    ffi::iter_pointers::<PlanState>((*state).es_subplanstates)
-        .filter(|&subplan| !subplan.is_null() && (*subplan).type_ != NodeTag::T_ModifyTableState)
-        .any(|subplan| may_see_changes(subplan, std::ptr::null_mut()))
-}
-
-/// A volatile function sees the rows that the statement has already changed. An unlisted kind of node may call one.
-/// `postponed_calls` is null, or the `PostponedCalls` of an INSERT.
-#[pg_guard]
-unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, postponed_calls: *mut c_void) -> bool {
-    let plan = (*node).plan;
-    let is_volatile = |expression| match postponed_calls.cast::<PostponedCalls>().as_ref() {
-        Some(calls) => needs_input_order(expression, calls),
-        None => needs_row_order(expression),
-    };
-    let is_node_volatile = match (*plan).type_ {
-        NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin => {
-            is_volatile((*plan.cast::<pg_sys::Join>()).joinqual.cast())
-        }
-        NodeTag::T_ValuesScan => is_volatile((*plan.cast::<pg_sys::ValuesScan>()).values_lists.cast()),
-        NodeTag::T_FunctionScan => is_volatile((*plan.cast::<pg_sys::FunctionScan>()).functions.cast()),
-        NodeTag::T_Result => is_volatile((*plan.cast::<pg_sys::Result>()).resconstantqual),
-        NodeTag::T_Limit => {
-            let limit = &*plan.cast::<pg_sys::Limit>();
-            is_volatile(limit.limitOffset) || is_volatile(limit.limitCount)
-        }
-        NodeTag::T_WindowAgg => {
-            let window = &*plan.cast::<pg_sys::WindowAgg>();
-            is_volatile(window.startOffset) || is_volatile(window.endOffset)
-        }
-        NodeTag::T_CteScan => {
-            // A recheck shares the stored result of a correlated WITH query, which would be that of a later row.
-            let query = &*(*(*node.cast::<pg_sys::CteScanState>()).cteplanstate).plan;
-            // Another reader would resume the query after a postponed error.
-            (*node.cast::<pg_sys::CteScanState>()).leader != node.cast()
-                || query.type_ == NodeTag::T_ModifyTable
-                || !query.extParam.is_null()
-        }
-        // A recheck prunes partitions by the input's current parameters, which would be those of a later row. These fields
-        // are set from the start only if no partition is pruned while the node runs.
-        NodeTag::T_Append => !(*node.cast::<pg_sys::AppendState>()).as_valid_subplans_identified,
-        NodeTag::T_MergeAppend => (*node.cast::<pg_sys::MergeAppendState>()).ms_valid_subplans.is_null(),
-        // It then locks no other rows than under a hash join, which the planner may choose as well.
-        NodeTag::T_LockRows => !super::skips_locked_rows(plan),
-        NodeTag::T_TidScan => is_volatile((*plan.cast::<pg_sys::TidScan>()).tidquals.cast()),
-        // A sequence's row is not versioned.
-        NodeTag::T_SeqScan => {
-            let relation = (*node.cast::<pg_sys::ScanState>()).ss_currentRelation;
-            (*(*relation).rd_rel).relkind as u8 == pg_sys::RELKIND_SEQUENCE
-        }
-        NodeTag::T_BitmapHeapScan
-        | NodeTag::T_BitmapIndexScan
-        | NodeTag::T_BitmapOr
-        | NodeTag::T_Group
-        | NodeTag::T_IncrementalSort
-        | NodeTag::T_NamedTuplestoreScan
-        | NodeTag::T_RecursiveUnion
-        | NodeTag::T_SetOp
-        | NodeTag::T_WorkTableScan
-        | NodeTag::T_ProjectSet
-        | NodeTag::T_IndexScan
-        | NodeTag::T_SubqueryScan
-        | NodeTag::T_Hash
-        | NodeTag::T_Sort
-        | NodeTag::T_Agg
-        | NodeTag::T_Unique
-        | NodeTag::T_Material
-        | NodeTag::T_Memoize => false,
-        _ => true,
-    };
-    let key_conditions = match (*plan).type_ {
-        NodeTag::T_HashJoin => (*plan.cast::<pg_sys::HashJoin>()).hashclauses,
-        NodeTag::T_MergeJoin => (*plan.cast::<pg_sys::MergeJoin>()).mergeclauses,
-        // Without parameters they are evaluated once, before the first row.
-        NodeTag::T_IndexScan if !(*plan).extParam.is_null() => (*plan.cast::<pg_sys::IndexScan>()).indexqualorig,
-        _ => std::ptr::null_mut(),
-    };
-    is_node_volatile
-        || is_volatile(key_conditions.cast())
-        || is_volatile((*plan).targetlist.cast())
-        || is_volatile((*plan).qual.cast())
-        || pg_sys::planstate_tree_walker(node, Some(may_see_changes), postponed_calls)
 }
 
 #[pg_guard]
@@ -312,7 +230,7 @@ impl InputLookahead {
         self.slots[..self.buffered_count].iter().for_each(|&slot| slot::clear_slot(slot));
         (self.buffered_count, self.returned_count, self.window) = Default::default();
         if self.error.is_none() {
-            let _suspension = matches!(self.purpose, Purpose::Insert(_)).then(sequence::suspend_calls);
+            let _suspension = sequence::suspend_calls(self.postponed_calls);
             self.error = postpone_error((*(*self.node).state).es_query_cxt, || self.run_input());
         }
     }
@@ -347,6 +265,10 @@ impl Purpose {
     /// Returns false if another transaction holds one of the locks.
     unsafe fn lock_rows(self, tables: &[(TableId, pg_sys::Relation)], slots: &[*mut TupleTableSlot]) -> bool {
         let rows = slots.iter().map(|&slot| Datums::from_slot(slot));
+        // While a speculation reads the cache, the locks of a failed batch would stay.
+        if !matches!(self, Purpose::LockRows(..)) {
+            prepare_side_effect(SideEffect::Permanent);
+        }
         match self {
             Purpose::LockRows(locking, column_number) => {
                 let identifiers = rows.filter_map(|row| row.get(column_number as usize - 1));
@@ -396,7 +318,7 @@ unsafe fn lock_upserted_keys(layout: &TableLayout, rows: &[Datums], conflict_mod
         keys.iter().zip(rows).filter_map(|(key, row)| absent_keys.remove(key).then_some(row)).collect();
     iter_unique_indexes(layout).try_for_each(|index| {
         let keys: Vec<_> = new_rows.iter().filter_map(|&row| encode_key(index, row)).collect();
-        lock_provisionally(index.id, &keys, LockMode::InsertOrDelete).map(drop)
+        lock_absent_keys(index.id, &keys)
     })?;
     if conflict_mode == Some(LockMode::ForNoKeyUpdate) {
         transaction::with_active(|transaction| transaction.begin_lock_upgrades());

@@ -2,16 +2,15 @@
 //! Each such value would otherwise wait for the duplicate check of the previous row.
 //!
 //! **Invariant.** A row takes its sequence values only after the earlier rows were inserted. While the input runs ahead,
-//! `nextval` returns null, and `SequenceColumns::fill_row` evaluates its columns again when the executor asks for the row.
+//! these calls return null, and `SequenceColumns::fill_row` evaluates its columns again when the executor asks for the row.
 
 use std::ffi::c_void;
 
 use foldhash::HashSet;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Node, NodeTag, TupleTableSlot};
-use waterline_transaction::LockMode;
 
-use super::batch_locks::lock_provisionally;
+use super::batch_locks::lock_absent_keys;
 use super::early_errors::{needs_row_order, postpone_error};
 use super::waits::may_expression_wait;
 use crate::access::index::{IndexKind, IndexLayout};
@@ -84,7 +83,7 @@ pub unsafe fn can_compute_keys(table: pg_sys::Relation, positions: &[usize]) -> 
     })
 }
 
-/// Locks those keys for the row that `get_row` makes of each of `inputs`. Returns `None` if another transaction holds one.
+/// Locks those keys for the row that `get_row` makes of each of `inputs`. Returns `None` if one exists or is locked.
 pub unsafe fn lock_unique_keys<T: Copy>(
     table: pg_sys::Relation,
     positions: &[usize],
@@ -104,12 +103,7 @@ pub unsafe fn lock_unique_keys<T: Copy>(
                 }
             })
         });
-        lock_provisionally(
-            if index.kind == IndexKind::RowKey { layout.id } else { index.id },
-            &keys,
-            LockMode::InsertOrDelete,
-        )
-        .map(drop)
+        lock_absent_keys(if index.kind == IndexKind::RowKey { layout.id } else { index.id }, &keys)
     })
 }
 
@@ -117,6 +111,8 @@ impl SequenceColumns {
     /// Returns `None` unless `statement` has such columns, and a unique key without them. Adds their calls to `postponed_calls`.
     pub unsafe fn find(statement: &pg_sys::ModifyTableState, postponed_calls: &mut HashSet<*mut Node>) -> Option<Self> {
         let (plan, input) = (&*statement.ps.plan.cast::<pg_sys::ModifyTable>(), (*statement.ps.lefttree).plan);
+        // That node evaluates its columns more often than it returns rows, and they may return sets.
+        ((*input).type_ != NodeTag::T_ProjectSet).then_some(())?;
         let is_used_once = |output: *mut Node| {
             let flags = pg_sys::PVC_RECURSE_AGGREGATES | pg_sys::PVC_RECURSE_WINDOWFUNCS;
             let columns = ffi::iter_pointers(pg_sys::pull_var_clause((*input).targetlist.cast(), flags as i32));

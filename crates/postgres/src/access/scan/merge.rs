@@ -8,7 +8,7 @@ use pgrx::pg_sys::{self, ItemPointerData, MergeActionState, ModifyTableState, Re
 use waterline_transaction::LockMode;
 
 use super::batch_locks::{RowLocking, lock_all_or_none};
-use super::early_errors::{needs_row_order, postpone_error};
+use super::early_errors::{has_executor_parameter, needs_row_order, postpone_error};
 use super::insert_keys::{can_compute_keys, lock_unique_keys};
 use crate::access::{relation, slot};
 use crate::pg::ffi::{self, Datums};
@@ -22,8 +22,11 @@ pub unsafe fn iter_actions(target: &ResultRelInfo) -> impl Iterator<Item = &pg_s
     states.map(|state| &*(*state).mas_action)
 }
 
+/// The errors of the first evaluation are dropped, so it must leave no state, as a failed subquery would.
 unsafe fn can_evaluate_twice<T>(expression: *mut T) -> bool {
-    !needs_row_order(expression.cast()) && !pg_sys::contain_subplans(expression.cast())
+    !needs_row_order(expression.cast())
+        && !pg_sys::contain_subplans(expression.cast())
+        && !has_executor_parameter(expression.cast(), std::ptr::null_mut())
 }
 
 /// `ExecProject`. The result lasts until the next call.

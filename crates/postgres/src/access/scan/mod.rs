@@ -7,6 +7,7 @@ mod index_union;
 mod input_lookahead;
 mod insert_keys;
 mod lookahead;
+mod lookahead_safety;
 mod merge;
 mod plain_triggers;
 mod probes;
@@ -23,12 +24,11 @@ use waterline_transaction::{ScanOptions, Snapshot};
 use waterline_types::{ColumnMask, Direction, KeyRange, Lsn};
 
 pub use self::batch_locks::{RowLocking, lock_all_or_none, lock_provisionally, lock_tables_if_free};
-pub use self::early_errors::suppress_planner_error;
+pub use self::early_errors::{needs_row_order, suppress_planner_error};
 pub use self::index_union::{IndexUnion, add_search_branch, add_union_branch};
-pub use self::input_lookahead::{
-    has_unstable_subplan, install_input_lookahead, install_lock_lookahead, is_plain_insert,
-};
+pub use self::input_lookahead::{install_input_lookahead, install_lock_lookahead, is_plain_insert};
 use self::lookahead::Lookahead;
+pub use self::lookahead_safety::has_unstable_subplan;
 pub use self::plain_triggers::has_other_trigger;
 pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};

@@ -55,7 +55,12 @@ fn list_assigned_columns(source: &str) -> Option<Vec<String>> {
         |first: char| first.is_ascii_digit() || first.is_ascii_punctuation() && !"\"_".contains(first);
     for index in 0..tokens.len() {
         match tokens.split_at(index) {
-            ([.., "new", "."], [name, ":" | "=", ..]) => names.push(name.trim_matches('"').to_owned()),
+            ([.., "new", "."], [name, ":" | "=", ..])
+            | ([.., ";" | "begin" | "then" | "else", "old", "."], [name, ":" | "=", ..]) => {
+                names.push(name.trim_matches('"').to_owned())
+            }
+            // The assignment of a whole record can change any column, or skip the row.
+            (_, ["new" | "old", ":" | "=", ..]) => return None,
             ([.., "new" | "old", "."], _) | (_, ["return", "new" | "old", ";", ..]) => {}
             (_, [token, ..]) if token.starts_with(is_symbol_or_literal) => {}
             (_, [token, ..]) if PLAIN_WORDS.split_whitespace().any(|word| word == *token) => {}

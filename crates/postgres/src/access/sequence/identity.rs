@@ -10,7 +10,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CoercionForm, Node, NodeTag, Oid};
 
 use crate::pg::error::Report;
-use crate::pg::ffi::{get_attributes, iter_pointers};
+use crate::pg::ffi::{get_attributes, iter_integers, iter_pointers};
 use crate::transaction::catalog::OpenRelation;
 
 /// Marks a call of `nextval` for an identity column, which needs no privilege on the sequence. SQL text cannot
@@ -43,6 +43,8 @@ unsafe extern "C-unwind" fn replace_next_value(node: *mut Node, context: *mut c_
             let pg_sys::NextValueExpr { seqid, typeId, .. } = *node.cast();
             let sequence = pg_sys::makeConst(pg_sys::REGCLASSOID, -1, Oid::INVALID, 4, seqid.into(), false, true);
             let call = build_call(pg_sys::F_NEXTVAL, pg_sys::INT8OID, sequence.cast(), IDENTITY_CALL_FORM);
+            // `equal` ignores the form. An explicit call has no input collation, so the two are never merged.
+            (*call.cast::<pg_sys::FuncExpr>()).inputcollid = pg_sys::C_COLLATION_OID;
             match typeId {
                 pg_sys::INT2OID => {
                     build_call(pg_sys::F_INT2_INT8, typeId, call.cast(), CoercionForm::COERCE_IMPLICIT_CAST)
@@ -85,7 +87,8 @@ pub unsafe fn run_copy(
     if !pgrx::is_a(statement.cast(), NodeTag::T_CopyStmt) || !(*statement).is_from {
         return false;
     }
-    let statement = &*statement;
+    // Analysis changes the tree in place, and `plan` may be cached.
+    let statement = &*pg_sys::copyObjectImpl(statement.cast()).cast::<pg_sys::CopyStmt>();
     let table = OpenRelation(pg_sys::table_openrv(statement.relation, pg_sys::RowExclusiveLock as i32));
     let has_identity = get_attributes((*table.0).rd_att).iter().any(|column| column.attidentity != 0);
     let has_row_security = pg_sys::check_enable_rls((*table.0).rd_id, Oid::INVALID, true)
@@ -111,8 +114,8 @@ pub unsafe fn run_copy(
     let permissions = &mut *(*item).p_perminfo;
     permissions.requiredPerms = pg_sys::ACL_INSERT.into();
     let columns = pg_sys::CopyGetAttnums((*table.0).rd_att, table.0, statement.attlist);
-    for index in 0..if columns.is_null() { 0 } else { (*columns).length as usize } {
-        let member = (*(*columns).elements.add(index)).int_value - pg_sys::FirstLowInvalidHeapAttributeNumber;
+    for number in iter_integers(columns) {
+        let member = number - pg_sys::FirstLowInvalidHeapAttributeNumber;
         permissions.insertedCols = pg_sys::bms_add_member(permissions.insertedCols, member);
     }
     let filter = transform_filter(parser, item, &table, statement.whereClause);

@@ -70,7 +70,7 @@ static SESSION_VALUES: BackendLocal<RefCell<SessionSequences>> =
     BackendLocal::new(RefCell::new(SessionSequences::EMPTY));
 static ORIGINALS: BackendLocal<RefCell<BTreeMap<u32, BuiltinFunction>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
-static ARE_CALLS_SUSPENDED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static SUSPENDED_CALLS: BackendLocal<Cell<&[*mut pg_sys::Node]>> = BackendLocal::new(Cell::new(&[]));
 static mut NEXT_PERMISSION_HOOK: pg_sys::ExecutorCheckPerms_hook_type = None;
 
 pub unsafe fn initialize() {
@@ -165,23 +165,23 @@ pub unsafe fn has_cache_of_one(sequence: Oid) -> bool {
     }
 }
 
-/// Until it is dropped, `nextval` returns null and has no effect.
-pub struct CallSuspension(());
+/// Holds the calls that were suspended before.
+pub struct CallSuspension(&'static [*mut pg_sys::Node]);
 
-pub fn suspend_calls() -> CallSuspension {
-    ARE_CALLS_SUSPENDED.set(true);
-    CallSuspension(())
+/// Until the result is dropped, the ascending `calls` of `nextval` return null and have no effect.
+pub fn suspend_calls(calls: &'static [*mut pg_sys::Node]) -> CallSuspension {
+    CallSuspension(SUSPENDED_CALLS.replace(calls))
 }
 
 impl Drop for CallSuspension {
     fn drop(&mut self) {
-        ARE_CALLS_SUSPENDED.set(false);
+        SUSPENDED_CALLS.set(self.0);
     }
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
-    if ARE_CALLS_SUSPENDED.get() {
+    if SUSPENDED_CALLS.get().binary_search(&(*(*call).flinfo).fn_expr).is_ok() {
         (*call).isnull = true;
         return Datum::null();
     }

@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use waterline_types::record::{SequenceDefinition, SequenceRange, SequenceState};
 use waterline_types::{Lsn, SequenceId};
 
-/// Sequences that share a slot evict each other's ranges, which leaves gaps.
-const SLOT_COUNT: usize = 16381;
+/// A prime, so that OIDs with any common stride use all slots.
+const SLOT_COUNT: usize = 1021;
+/// A further sequence in a slot evicts the oldest range, which leaves a gap.
+const ENTRIES_PER_SLOT: usize = 16;
 /// A range that lasted less than this is followed by a larger one.
 const TARGET_DURATION_MICROSECONDS: i64 = 250_000;
 /// From this size on a range should last longer, because each new one needs a key reservation.
@@ -68,7 +70,7 @@ pub enum Refill {
 #[repr(align(64))]
 struct Slot {
     is_locked: AtomicBool,
-    entry: UnsafeCell<Entry>,
+    entries: UnsafeCell<[Entry; ENTRIES_PER_SLOT]>,
 }
 
 /// All zeros is the empty cache.
@@ -77,24 +79,34 @@ pub struct RangeCache {
 }
 
 impl RangeCache {
-    fn with_slot<T>(&self, sequence: SequenceId, operation: impl FnOnce(&mut Entry) -> T) -> T {
+    fn with_slot<T>(&self, sequence: SequenceId, operation: impl FnOnce(&mut [Entry]) -> T) -> T {
         let slot = &self.slots[sequence.0 as usize % SLOT_COUNT];
         while slot.is_locked.swap(true, Ordering::Acquire) {
             std::thread::yield_now();
         }
         // SAFETY: the spin lock makes the access exclusive.
-        let result = operation(unsafe { &mut *slot.entry.get() });
+        let result = operation(unsafe { &mut *slot.entries.get() });
         slot.is_locked.store(false, Ordering::Release);
         result
     }
 
+    /// Passes the entry of `sequence` or, if it has none, the one that its range would replace.
+    fn with_entry<T>(&self, sequence: SequenceId, operation: impl FnOnce(&mut Entry) -> T) -> T {
+        self.with_slot(sequence, |entries| {
+            let get_priority = |entry: &Entry| (entry.remaining_count > 0, entry.granted_at_microseconds);
+            let index = entries.iter().position(|entry| entry.sequence == sequence);
+            let index = index.or_else(|| (0..entries.len()).min_by_key(|&index| get_priority(&entries[index])));
+            operation(&mut entries[index.expect("a slot has entries")])
+        })
+    }
+
     fn get_entry(&self, sequence: SequenceId) -> Option<Entry> {
-        Some(self.with_slot(sequence, |entry| *entry)).filter(|entry| entry.sequence == sequence)
+        Some(self.with_entry(sequence, |entry| *entry)).filter(|entry| entry.sequence == sequence)
     }
 
     #[inline]
     pub fn take_value(&self, sequence: SequenceId) -> Result<i64, Refill> {
-        self.with_slot(sequence, |entry| {
+        self.with_entry(sequence, |entry| {
             if entry.remaining_count == 0 && entry.successor.count > 0 {
                 entry.promote_successor();
             }
@@ -118,7 +130,7 @@ impl RangeCache {
 
     /// Makes `value` the next one again, if it is the last that the node took and no reset has followed `grant_lsn`.
     pub fn return_value(&self, sequence: SequenceId, value: i64, grant_lsn: Lsn) {
-        self.with_slot(sequence, |entry| {
+        self.with_entry(sequence, |entry| {
             if entry.sequence == sequence
                 && entry.reset_lsn < grant_lsn
                 && entry.next_value == value.wrapping_add(entry.increment)
@@ -164,7 +176,7 @@ impl RangeCache {
         let can_prefetch = range.count >= MIN_PREFETCHED_COUNT
             && !definition.is_cyclic
             && (definition.min_value.into()..=definition.max_value.into()).contains(&next_range_end);
-        self.with_slot(sequence, |entry| {
+        self.with_entry(sequence, |entry| {
             if entry.reset_lsn >= lsn {
                 return;
             }
@@ -192,9 +204,9 @@ impl RangeCache {
 
     /// Discards the values that were granted before the reset at `lsn`.
     pub fn discard_range(&self, sequence: SequenceId, lsn: Lsn) {
-        self.with_slot(sequence, |entry| {
-            entry.reset_lsn = entry.reset_lsn.max(lsn);
-            if entry.sequence == sequence && entry.grant_lsn < lsn {
+        self.with_slot(sequence, |entries| {
+            entries.iter_mut().for_each(|entry| entry.reset_lsn = entry.reset_lsn.max(lsn));
+            if let Some(entry) = entries.iter_mut().find(|entry| entry.sequence == sequence && entry.grant_lsn < lsn) {
                 if entry.successor.grant_lsn > lsn {
                     entry.promote_successor();
                 } else {

@@ -129,5 +129,10 @@ pub unsafe extern "C-unwind" fn is_slot_visible(
     snapshot: pg_sys::Snapshot,
 ) -> bool {
     // Validating a new foreign key asks this of the row that its scan has just returned.
-    handle::is_placeholder((*slot).tts_tid) || is_visible(&handle::get_handle((*slot).tts_tid), snapshot)
+    let is_visible =
+        handle::is_placeholder((*slot).tts_tid) || is_visible(&handle::get_handle((*slot).tts_tid), snapshot);
+    if !is_visible {
+        slot::permit_xmin_read(slot);
+    }
+    is_visible
 }

@@ -161,9 +161,8 @@ impl IncrementPlan {
         }
         let read_positions = list_columns(update.returningLists.cast(), scan.scanrelid)?;
         let mut analysis = Analysis { scan: node.ps.lefttree, targets: Vec::new(), bounds: Vec::new(), read_positions };
-        let numbers = &*ffi::iter_pointers::<pg_sys::List>(update.updateColnosLists).next()?;
-        let numbers = std::slice::from_raw_parts(numbers.elements, numbers.length as usize);
-        let positions: Vec<usize> = numbers.iter().map(|number| number.int_value as usize - 1).collect();
+        let numbers = ffi::iter_pointers::<pg_sys::List>(update.updateColnosLists).next()?;
+        let positions: Vec<usize> = ffi::iter_integers(numbers).map(|number| number as usize - 1).collect();
         for (&position, entry) in positions.iter().zip(ffi::iter_pointers::<pg_sys::TargetEntry>(scan.plan.targetlist))
         {
             let addition = match_addition((*entry).expr.cast(), &ffi::get_attributes((*table).rd_att)[position]);

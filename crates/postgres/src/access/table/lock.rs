@@ -403,6 +403,9 @@ pub unsafe extern "C-unwind" fn lock_row(
     // `identifier` may point into `slot`, which is cleared first.
     let locked_identifier = *identifier;
     super::fetch::store_version(table, row.as_row(), locked_identifier, slot);
+    if let Outcome::Invisible = outcome {
+        crate::access::slot::permit_xmin_read(slot);
+    }
     // Only the FOR UPDATE clause and its weaker forms set this flag.
     if u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_LOCK_UPDATE_IN_PROGRESS == 0 {
         LOCKED_BY_EXECUTOR.set(handle::get_position(locked_identifier));

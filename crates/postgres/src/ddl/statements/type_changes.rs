@@ -318,9 +318,7 @@ pub unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
     pg_sys::get_atttypetypmodcoll(table, column_number, &mut old_type, &mut old_modifier, &mut collation);
     pg_sys::typenameTypeIdAndMod(null_mut(), definition.typeName, &mut new_type, &mut new_modifier);
     let mut conversion = definition.raw_default;
-    if has_same_stored_form((old_type, old_modifier), (new_type, new_modifier))
-        || (!conversion.is_null() && (*conversion).type_ == NodeTag::T_A_Const)
-    {
+    if has_same_stored_form((old_type, old_modifier), (new_type, new_modifier)) || is_typed_by_context(conversion) {
         return;
     }
     if conversion.is_null() {
@@ -343,6 +341,17 @@ pub unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
     (*coalesce).xpr.type_ = NodeTag::T_CoalesceExpr;
     ((*coalesce).args, (*coalesce).location) = (pg_sys::lappend(null_mut(), conversion.cast()), -1);
     definition.raw_default = coalesce.cast();
+}
+
+/// Returns whether the raw `expression` is a literal or a row constructor. The new type of the column resolves those, which
+/// COALESCE would prevent, and they always cause a rewrite.
+unsafe fn is_typed_by_context(expression: *mut pg_sys::Node) -> bool {
+    expression.as_ref().is_some_and(|node| match node.type_ {
+        NodeTag::T_A_Const | NodeTag::T_RowExpr => true,
+        NodeTag::T_CollateClause => is_typed_by_context((*expression.cast::<pg_sys::CollateClause>()).arg),
+        NodeTag::T_TypeCast => is_typed_by_context((*expression.cast::<pg_sys::TypeCast>()).arg),
+        _ => false,
+    })
 }
 
 /// Returns whether PostgreSQL may find that the assignment cast between the types changes no datum.

@@ -14,12 +14,13 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo, ItemPointerData, Oid, TriggerD
 use serde::{Deserialize, Serialize};
 
 use super::event_runs::{self, EventRuns};
-use crate::access::relation;
 use crate::access::table::fetch::store_version;
+use crate::access::{relation, scan};
 use crate::pg::builtin::{self, BuiltinFunction};
 use crate::pg::error::OrRaise;
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::find_cached_row;
 use crate::transaction::handle::{self, Handle};
 use crate::transaction::suspension;
 
@@ -81,6 +82,21 @@ pub unsafe fn can_capture_triggers(table_oid: Oid) -> bool {
         && !crate::transaction::is_in_subtransaction()
         && handle::count_bytes() <= MAX_HANDLE_BYTES
         && triggers.all(|trigger| trigger.tgisinternal && FUNCTION_OIDS.contains(&trigger.tgfoid.to_u32()))
+        && !ffi::iter_oids(pg_sys::RelationGetIndexList(table.as_ptr())).any(|index| may_index_run_user_code(index))
+}
+
+/// The backend that resumes the block may have to build the table's layout. That folds the constant calls in index expressions
+/// and predicates, and an error there would end the session.
+unsafe fn may_index_run_user_code(index: Oid) -> bool {
+    let cache = pg_sys::SysCacheIdentifier::INDEXRELID;
+    ffi::with_temporary_context(|| {
+        let Some(tuple) = find_cached_row(cache, index) else { return false };
+        [pg_sys::Anum_pg_index_indexprs, pg_sys::Anum_pg_index_indpred].into_iter().any(|number| {
+            let mut is_null = false;
+            let text = pg_sys::SysCacheGetAttr(cache as i32, tuple, number as i16, &mut is_null);
+            !is_null && scan::needs_row_order(pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr())).cast())
+        })
+    })
 }
 
 /// Returns the result of `detach_block`, and the events that its commit has fired.
@@ -123,6 +139,8 @@ impl DeferredTriggers {
         pg_sys::GetUserIdAndSecContext(&mut own_user, &mut security_context);
         let state = pg_sys::CreateExecutorState();
         let switch = ffi::ContextSwitch::new((*state).es_query_cxt);
+        // The comparison of an updated key may call a user's operator.
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
         pg_sys::AfterTriggerBeginQuery();
         for event in self.events {
             pg_sys::SetUserIdAndSecContext(event.user_oid.into(), security_context);
@@ -131,6 +149,7 @@ impl DeferredTriggers {
         }
         pg_sys::SetUserIdAndSecContext(own_user, security_context);
         pg_sys::AfterTriggerEndQuery(state);
+        pg_sys::PopActiveSnapshot();
         pg_sys::ExecResetTupleTable((*state).es_tupleTable, false);
         pg_sys::ExecCloseResultRelations(state);
         drop(switch);
@@ -148,6 +167,8 @@ impl Event {
     ) {
         use std::ptr::null_mut;
         let target = pg_sys::ExecGetTriggerResultRel(state, self.table_oid.into(), null_mut());
+        // These triggers have no column list, so PostgreSQL need not plan the generated columns to find the updated ones.
+        (*target).ri_extraUpdatedCols_valid = true;
         let table = (*target).ri_RelationDesc;
         let trigger = ffi::get_triggers(table).iter().find(|trigger| trigger.tgoid.to_u32() == self.trigger_oid);
         let trigger = *trigger.expect("the block's lock on a table keeps its triggers");
