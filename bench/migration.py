@@ -27,7 +27,7 @@ def copy_across_kills(migration: Migration, options: LoadOptions) -> None:
     cluster = migration.cluster
     with migration.run_workload(options) as workload:
         with print_duration("report and copy"):
-            migration.start_migration()
+            migration.start_migration("--parallel-apply")
         migration.kill_worker()
         migration.run_command("start")
         for node_name in ("compute-0", str(cluster.get_leader()), "pageserver-0"):

@@ -211,7 +211,7 @@ def test_password_stays_private_and_verify_finds_a_difference(migration: Migrati
 def test_transaction_larger_than_a_batch_survives_kills(migration: Migration):
     migration.query_source("CREATE TABLE logs (id int, body text); ALTER TABLE logs REPLICA IDENTITY FULL")
     migration.query_source("CREATE TABLE items (id int PRIMARY KEY)")
-    migration.start_migration()
+    migration.start_migration("--parallel-apply")
     with migration.cluster.connect_postgres(database=migration.database, autocommit=False) as blocker:
         # One lane waits for this key, while the others commit their shares of the second batch.
         blocker.execute("INSERT INTO items VALUES (40000) ON CONFLICT DO NOTHING")
@@ -346,15 +346,7 @@ def test_write_after_a_killed_cutover_is_applied_or_reported(migration: Migratio
         assert migration.query_target("TABLE items ORDER BY 1") == [(1,), (2,)]
 
 
-VALID_COPY_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="other: If a partition was created after its parent's NOT VALID check, `waterline migrate` leaves the "
-    "partition's copy of that check NOT VALID.",
-)
-
-
-@pytest.mark.parametrize("operator", ["<>", pytest.param("=", marks=VALID_COPY_BUG)])
+@pytest.mark.parametrize("operator", ["<>", "="])
 def test_inherited_not_valid_constraints_are_restored(migration: Migration, operator: str):
     migration.query_source("""
         CREATE TABLE c_root (id int PRIMARY KEY, amount int);
@@ -381,11 +373,6 @@ def test_inherited_not_valid_constraints_are_restored(migration: Migration, oper
     assert migration.query_target(query) == fetch_rows(control_url, query)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="other: During `waterline migrate`, a publication FOR ALL TABLES in the target includes the tool's tables.",
-)
 def test_state_tables_are_not_published(migration: Migration):
     migration.query_source("CREATE TABLE items (id int PRIMARY KEY)")
     migration.start_migration()

@@ -1,7 +1,8 @@
-//! Applies the spool to the target in batches. A large batch is divided among lanes, which commit concurrently.
+//! Applies the spool to the target in batches. A transaction of the target ends only where one of the source does, unless
+//! [`ApplyPlan::is_parallel`] is set. Then each batch commits, and a large one is divided among lanes that commit concurrently.
 //!
 //! Invariant: each lane's row in `waterline_migration.lanes` has the cursor through which that lane's writes are
-//! committed, and a batch starts only when all rows are equal. [`commit_lane`] enforces it. After a failure the rows so
+//! committed, and a batch starts only when all rows are equal. [`write_lane`] enforces it. After a failure the rows so
 //! have at most two positions, which delimit the incomplete batch. A new epoch fences the previous applier's commits.
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use futures::future::try_join_all;
 
 use crate::batch::{Batch, CopiedTables};
 use crate::pgoutput::Message;
+use crate::settings::{SourceSettings, format_role_statement};
 use crate::spool::{Cursor, Position, ReadOutcome, Spool, SpoolReader};
 use crate::statements::TableWrites;
 use crate::table::Table;
@@ -21,14 +23,23 @@ use crate::target::{Connection, TargetDatabase};
 const BATCH_BYTES: usize = 16 << 20;
 /// A smaller batch is one transaction.
 const MIN_DIVIDED_BYTES: usize = 256 << 10;
+const LARGE_TRANSACTION_CONTEXT: &str =
+    "cannot apply a large transaction as a whole (`waterline migrate start --parallel-apply` divides it)";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+pub struct ApplyPlan<'a> {
+    pub tables: &'a [Table],
+    pub settings: &'a SourceSettings,
+    pub is_parallel: bool,
+}
+
+/// Unlogged tables are as durable as others in Waterline, and no publication has them.
 pub fn format_progress_schema(lane_count: usize) -> Result<String> {
     Ok(format!(
         "CREATE SCHEMA waterline_migration;
-        CREATE TABLE waterline_migration.copies (table_oid oid PRIMARY KEY, snapshot_lsn bigint NOT NULL,
+        CREATE UNLOGGED TABLE waterline_migration.copies (table_oid oid PRIMARY KEY, snapshot_lsn bigint NOT NULL,
             task_count bigint NOT NULL, task_page_count bigint NOT NULL, is_finished boolean NOT NULL);
-        CREATE TABLE waterline_migration.lanes (lane integer PRIMARY KEY, epoch bigint NOT NULL, spool_cursor text NOT NULL);
+        CREATE UNLOGGED TABLE waterline_migration.lanes (lane integer PRIMARY KEY, epoch bigint NOT NULL, spool_cursor text NOT NULL);
         INSERT INTO waterline_migration.lanes SELECT pg_catalog.generate_series(0, {lane_count} - 1), 0, '{}';",
         serde_json::to_string(&Cursor::default())?
     ))
@@ -46,12 +57,15 @@ struct PreparedBatch {
     writes: Vec<Vec<TableWrites>>,
     end: Cursor,
     has_reached_end_lsn: bool,
+    /// False if the next batch must continue the target's transaction.
+    should_commit: bool,
 }
 
 struct BatchReader {
     reader: SpoolReader,
     tables: CopiedTables,
     lane_count: usize,
+    is_parallel: bool,
     end_lsn: u64,
     /// The end of a batch that only some lanes have committed.
     incomplete_end: Option<Position>,
@@ -79,36 +93,50 @@ impl BatchReader {
                 break false;
             }
         };
-        let is_large = std::mem::take(&mut self.byte_count) >= MIN_DIVIDED_BYTES;
+        let is_large = std::mem::take(&mut self.byte_count) >= MIN_DIVIDED_BYTES && self.is_parallel;
         let lane_count = if self.incomplete_end.take().is_some() || is_large { self.lane_count } else { 1 };
         let writes = std::mem::take(&mut self.batch).split_into_lanes(&self.tables, lane_count)?;
-        Ok(Some(PreparedBatch { writes, end: self.reader.cursor, has_reached_end_lsn }))
+        let should_commit = self.is_parallel || lane_count > 1 || has_reached_end_lsn || !self.is_in_transaction;
+        Ok(Some(PreparedBatch { writes, end: self.reader.cursor, has_reached_end_lsn, should_commit }))
     }
 }
 
-/// Commits `writes` together with the new cursor of `lanes`.
-async fn commit_lane(
-    connection: &Connection,
+#[derive(Clone, Copy)]
+struct BatchTransaction<'a> {
+    settings: &'a SourceSettings,
     epoch: i64,
+    end: Cursor,
+    is_open: bool,
+    should_commit: bool,
+}
+
+/// Writes `writes` and the new cursor of `lanes` in one transaction.
+async fn write_lane(
+    connection: &Connection,
     lanes: Vec<i32>,
     writes: Vec<TableWrites>,
-    end: Cursor,
+    BatchTransaction { settings, epoch, end, is_open, should_commit }: BatchTransaction<'_>,
 ) -> Result<()> {
-    let run_transaction = async |client: &tokio_postgres::Client| {
-        client.batch_execute("BEGIN").await?;
+    let run_statements = async |client: &tokio_postgres::Client| {
+        let resume_script = format!("{} SET LOCAL search_path = pg_catalog", format_role_statement(""));
+        client.batch_execute(if is_open { &resume_script } else { "BEGIN" }).await?;
         let statement = "UPDATE waterline_migration.lanes SET spool_cursor = $1 WHERE lane = ANY ($2) AND epoch = $3";
         let row_count = client.execute(statement, &[&serde_json::to_string(&end)?, &lanes, &epoch]).await?;
         ensure!(row_count == lanes.len() as u64, "another applier has ended epoch {epoch}");
         for table_writes in writes {
             let table = table_writes.table.clone();
             table_writes
-                .execute_statements(client)
+                .execute_statements(client, settings)
                 .await
                 .with_context(|| format!("cannot apply changes to {}", table.name))?;
         }
-        Ok(client.batch_execute("COMMIT").await?)
+        if should_commit {
+            client.batch_execute("COMMIT").await?;
+        }
+        Ok(())
     };
-    connection.run_monitored(run_transaction).await
+    let result = connection.run_monitored(run_statements).await;
+    if is_open { result.context(LARGE_TRANSACTION_CONTEXT) } else { result }
 }
 
 /// Waits for the commits in flight, and returns the new epoch and each lane's cursor.
@@ -135,14 +163,14 @@ async fn fetch_copied_tables(connection: &Connection, tables: &[Table]) -> Resul
 /// A later transaction must reach the spool. After an error, call it again.
 pub async fn apply_spool(
     target: &TargetDatabase,
-    tables: &[Table],
+    plan: &ApplyPlan<'_>,
     spool: &Spool,
     end_lsn: u64,
     mut should_stop: impl FnMut() -> Result<bool>,
 ) -> Result<Cursor> {
     let connection = target.open_connection().await?;
     let (epoch, cursors) = begin_epoch(&connection).await?;
-    let tables = fetch_copied_tables(&connection, tables).await?;
+    let tables = fetch_copied_tables(&connection, plan.tables).await?;
     let connections = try_join_all(cursors.iter().map(|_| target.open_connection())).await?;
     let (lane_count, mut cursor) =
         (cursors.len(), *cursors.iter().min_by_key(|cursor| cursor.position).expect("a lane exists"));
@@ -158,12 +186,14 @@ pub async fn apply_spool(
         reader,
         tables,
         lane_count,
+        is_parallel: plan.is_parallel,
         end_lsn,
         incomplete_end,
         batch,
         byte_count,
         is_in_transaction,
     });
+    let mut is_open = false;
     loop {
         let (batch, reader) = pending_read.await?;
         let batch = batch?;
@@ -171,20 +201,24 @@ pub async fn apply_spool(
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         pending_read = spawn_read(reader);
-        if let Some(PreparedBatch { writes, end, has_reached_end_lsn }) = batch {
+        if let Some(PreparedBatch { writes, end, has_reached_end_lsn, should_commit }) = batch {
+            let transaction = BatchTransaction { settings: plan.settings, epoch, end, is_open, should_commit };
             let is_divided = writes.len() > 1;
             let pending_lanes =
                 writes.into_iter().enumerate().filter(|(lane, _)| cursors[*lane].position < end.position);
             let commits = pending_lanes.map(|(lane, writes)| {
                 let lanes = if is_divided { vec![lane as i32] } else { Vec::from_iter(0..lane_count as i32) };
-                commit_lane(&connections[lane], epoch, lanes, writes, end)
+                write_lane(&connections[lane], lanes, writes, transaction)
             });
             try_join_all(commits).await?;
-            // A lane that had committed an incomplete batch keeps its cursor, which may be in an earlier segment.
-            if Some(end.position) != incomplete_end && end.position > cursor.position {
-                spool.remove_segments_before(end.segment)?;
+            is_open = !should_commit;
+            if should_commit {
+                // A lane that had committed an incomplete batch keeps its cursor, which may be in an earlier segment.
+                if Some(end.position) != incomplete_end && end.position > cursor.position {
+                    spool.remove_segments_before(end.segment)?;
+                }
+                cursor = end;
             }
-            cursor = end;
             if has_reached_end_lsn {
                 return Ok(cursor);
             }

@@ -2,12 +2,15 @@
 
 pub mod apply;
 mod batch;
+pub mod dump;
 mod pgoutput;
+pub mod settings;
 pub mod source;
 pub mod spool;
 mod statements;
 pub mod table;
 pub mod target;
+pub mod tls;
 
 /// The SQLSTATE classes of errors that a retry can overcome.
 const TRANSIENT_ERROR_CLASSES: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];
@@ -34,7 +37,10 @@ pub fn is_permanent(error: &anyhow::Error) -> bool {
     error.is::<PermanentError>() || get_sqlstate(error).is_some_and(|sqlstate| !is_transient(sqlstate))
 }
 
-/// Both sides use these, so that a value has one text form, and no configured timeout or policy applies.
+/// The options of a session that reads the settings which the application's sessions have.
+const MINIMAL_OPTIONS: &str = "-c search_path=pg_catalog";
+/// Both sides use these, so that a value has one text form, and no configured timeout or policy applies. A transaction
+/// that evaluates users' expressions replaces them by [`settings::SourceSettings`].
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c datestyle=ISO,MDY -c intervalstyle=postgres -c timezone=UTC \
     -c extra_float_digits=3 -c bytea_output=hex -c lc_monetary=C -c xmloption=content -c array_nulls=on \
     -c standard_conforming_strings=on -c row_security=off -c client_min_messages=error -c statement_timeout=0 \

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
-use crate::SESSION_OPTIONS;
+use crate::{MINIMAL_OPTIONS, SESSION_OPTIONS};
 
 /// The parameter exists since PostgreSQL 17. The statement prints nothing.
 pub const DISABLE_TRANSACTION_TIMEOUT: &str =
@@ -27,9 +27,12 @@ const RESTRICT_KEY: &str = "waterline";
 pub struct SourceError(pub String);
 
 impl SourceError {
+    /// psql prints `SEVERITY:  SQLSTATE: message`, with the severity in the source's language.
     pub fn get_sqlstate(&self) -> Option<&str> {
-        let (sqlstate, _) = self.0.split_once("ERROR:  ")?.1.split_once(": ")?;
-        (sqlstate.len() == 5).then_some(sqlstate)
+        let is_sqlstate = |text: &&str| {
+            text.len() == 5 && text.bytes().all(|byte| byte.is_ascii_digit() || byte.is_ascii_uppercase())
+        };
+        self.0.lines().find_map(|line| Some(line.split_once(":  ")?.1.split_once(": ")?.0).filter(is_sqlstate))
     }
 }
 
@@ -82,7 +85,7 @@ pub fn format_lsn(lsn: u64) -> String {
     format!("{:X}/{:X}", lsn >> 32, lsn as u32)
 }
 
-pub(crate) async fn wait_for_output(child: Child) -> Result<String> {
+pub async fn wait_for_output(child: Child) -> Result<String> {
     let output = child.wait_with_output().await?;
     ensure!(
         output.status.success(),
@@ -111,9 +114,11 @@ impl Source {
     }
 
     /// Returns a `pg_recvlogical` that logs its confirmations in English, and the LSN at which the source starts.
-    pub fn create_receiver_command(&self) -> Command {
+    pub fn create_receiver_command(&self, monetary_locale: &str) -> Command {
         let mut command = self.create_command("pg_recvlogical", "");
-        command.env("PGOPTIONS", format!("{} {SESSION_OPTIONS} -c client_min_messages=log", self.url.options));
+        let locale = monetary_locale.replace('\\', r"\\").replace(' ', r"\ ");
+        let options = format!("{SESSION_OPTIONS} -c client_min_messages=log -c lc_monetary={locale}");
+        command.env("PGOPTIONS", format!("{} {options}", self.url.options));
         command.env("LC_ALL", "C").arg("--verbose");
         command
     }
@@ -124,11 +129,23 @@ impl Source {
         command
     }
 
-    pub fn spawn_script(&self, script: &str) -> Result<Child> {
-        let mut input = tempfile::tempfile()?;
+    pub fn create_script_command(&self, script: &str) -> Result<Command> {
+        let (mut command, mut input) = (self.create_psql_command(""), tempfile::tempfile()?);
         writeln!(input, "{DISABLE_TRANSACTION_TIMEOUT}{script}")?;
         input.rewind()?;
-        self.create_psql_command("").stdin(input).spawn().context("cannot run psql")
+        command.stdin(input);
+        Ok(command)
+    }
+
+    pub fn spawn_script(&self, script: &str) -> Result<Child> {
+        self.create_script_command(script)?.spawn().context("cannot run psql")
+    }
+
+    /// Runs `script` without the options that give values one text form.
+    pub async fn run_with_default_settings(&self, script: &str) -> Result<String> {
+        let mut command = self.create_script_command(script)?;
+        command.env("PGOPTIONS", format!("{} {MINIMAL_OPTIONS}", self.url.options));
+        wait_for_output(command.spawn().context("cannot run psql")?).await
     }
 
     pub async fn run_script(&self, script: &str) -> Result<String> {

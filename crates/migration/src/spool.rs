@@ -80,6 +80,18 @@ impl Spool {
         Ok(segments.try_for_each(|(segment, _)| fs::remove_file(self.get_segment_path(segment)))?)
     }
 
+    /// Counts the changes after `cursor` that commit below `end_lsn`. Returns `None` until a later transaction has arrived.
+    pub fn count_changes_until(&self, cursor: Cursor, end_lsn: u64) -> Result<Option<u64>> {
+        let mut reader = SpoolReader::new(self.clone(), cursor);
+        loop {
+            match reader.read_message(end_lsn, &mut 0)? {
+                ReadOutcome::Message(_) => {}
+                ReadOutcome::EndOfSpool => return Ok(None),
+                ReadOutcome::EndLsn => return Ok(Some(reader.cursor.change_count - cursor.change_count)),
+            }
+        }
+    }
+
     pub fn count_bytes_after(&self, cursor: &Cursor) -> Result<u64> {
         let segments = self.list_segments()?.into_iter().filter(|&(segment, _)| segment >= cursor.segment);
         let get_offset = |segment| if segment == cursor.segment { cursor.offset } else { 0 };

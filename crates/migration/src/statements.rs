@@ -11,13 +11,16 @@ use tokio_postgres::types::ToSql;
 
 use crate::PermanentError;
 use crate::pgoutput::{Row, Value};
+use crate::settings::SourceSettings;
 use crate::table::Table;
 
 const COPY_MESSAGE_BYTES: usize = 64 << 10;
 /// The statistics date from the copy, so the planner would scan a table that has grown since in every batch.
 const KEYED_PLAN_SETTINGS: &str =
     "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_nestloop = on";
-const KEYLESS_PLAN_SETTINGS: &str = "SET enable_seqscan = on; SET enable_hashjoin = on; SET enable_nestloop = off";
+/// The styles give different values different text. `work_mem` suffices for a hashed subplan over any batch.
+const KEYLESS_SEARCH_SETTINGS: &str = "SET enable_seqscan = on; SET enable_hashjoin = on; SET enable_nestloop = off;
+    SET LOCAL work_mem = '128MB'; SET LOCAL extra_float_digits = 3; SET LOCAL datestyle = 'ISO'";
 
 /// Rows as array parameters: a `number` for each, and text columns.
 #[derive(Default)]
@@ -41,13 +44,14 @@ impl RowArrays {
     /// Appends the arrays to `parameters`, and returns a FROM item with the columns `number`, `c0`, `c1` and so on.
     fn bind_arrays<'a>(&'a self, alias: &str, parameters: &mut Vec<&'a (dyn ToSql + Sync)>) -> String {
         parameters.push(&self.numbers);
-        let (mut arrays, mut names) = (format!("${}::int8[]", parameters.len()), "number".to_owned());
+        let (mut arrays, mut names) =
+            (format!("pg_catalog.unnest(${}::int8[])", parameters.len()), "number".to_owned());
         for (index, column) in self.columns.iter().enumerate() {
             parameters.push(column);
-            arrays += &format!(", ${}::text[]", parameters.len());
+            arrays += &format!(", pg_catalog.unnest(${}::text[])", parameters.len());
             names += &format!(", c{index}");
         }
-        format!("unnest({arrays}) AS {alias} ({names})")
+        format!("ROWS FROM ({arrays}) AS {alias} ({names})")
     }
 }
 
@@ -117,28 +121,51 @@ impl TableWrites {
         Ok(())
     }
 
+    /// The condition is the equality of the key's index.
     fn format_delete(&self, deleted_rows: &str) -> String {
-        let Table { name, columns, .. } = &*self.table;
-        let format_value = |index: usize, position: usize| format!("deleted.c{position}::{}", columns[index].type_name);
-        if self.table.has_key() {
-            let conditions = self.table.iter_key_columns().enumerate().map(|(position, (index, column))| {
-                let operator = column.key_operator.as_deref().unwrap_or_default();
-                format!("stored.{} {operator} {}", column.quoted_name, format_value(index, position))
-            });
-            let condition = Vec::from_iter(conditions).join(" AND ");
-            return format!("DELETE FROM ONLY {name} AS stored USING {deleted_rows} WHERE {condition}");
-        }
+        let conditions = self.table.iter_key_columns().enumerate().map(|(position, (_, column))| {
+            format!(
+                "stored.{}::{} {} {}{}",
+                column.quoted_name,
+                column.base_type_name,
+                column.key_operator.as_deref().unwrap_or_default(),
+                column.format_input(&format!("deleted.c{position}")),
+                column.key_collation.as_ref().map(|name| format!(" COLLATE {name}")).unwrap_or_default()
+            )
+        });
+        let condition = Vec::from_iter(conditions).join(" AND ");
+        format!("DELETE FROM ONLY {} AS stored USING {deleted_rows} WHERE {condition}", self.table.name)
+    }
+
+    /// Selects the `ctid` of each row to delete from a table without a key. Each row that the scan returns with its
+    /// `ctid` takes temporary space, so `IS TRUE` keeps the comparison in the scan's filter.
+    fn format_keyless_search(&self, deleted_rows: &str) -> String {
         // Text tells 1.0 from 1.00, matches nulls, and exists for types without equality.
+        let Table { name, columns, .. } = &*self.table;
         let stored = Vec::from_iter(columns.iter().map(|column| format!("stored.{}", column.quoted_name))).join(", ");
-        let deleted = Vec::from_iter((0..columns.len()).map(|index| format_value(index, index))).join(", ");
+        let values =
+            columns.iter().enumerate().map(|(index, column)| column.format_input(&format!("deleted.c{index}")));
+        let deleted = Vec::from_iter(values).join(", ");
         format!(
-            "DELETE FROM ONLY {name} WHERE ctid IN (SELECT row_id FROM (
-                SELECT stored.ctid AS row_id, deleted.number,
-                    row_number() OVER (PARTITION BY ROW({deleted})::text COLLATE \"C\") AS copy_number
-                FROM ONLY {name} AS stored JOIN {deleted_rows}
-                    ON ROW({stored})::text COLLATE \"C\" = ROW({deleted})::text COLLATE \"C\"
-            ) AS copies WHERE copy_number <= number)"
+            "WITH deleted_rows AS MATERIALIZED (SELECT number, ROW({deleted})::text COLLATE \"C\" AS row_text FROM {deleted_rows})
+            SELECT row_id::text FROM (
+                SELECT row_id, number, row_number() OVER (PARTITION BY row_text) AS copy_number
+                FROM deleted_rows JOIN (
+                    SELECT stored.ctid AS row_id, ROW({stored})::text COLLATE \"C\" AS row_text FROM ONLY {name} AS stored
+                    WHERE (ROW({stored})::text COLLATE \"C\" IN (SELECT row_text FROM deleted_rows)) IS TRUE
+                ) AS matches USING (row_text)
+            ) AS copies WHERE copy_number <= number"
         )
+    }
+
+    async fn delete_keyless_rows(&self, client: &Client, write_script: &str) -> Result<u64> {
+        let mut parameters = Vec::new();
+        let query = self.format_keyless_search(&self.deleted_rows.bind_arrays("deleted", &mut parameters));
+        client.batch_execute(KEYLESS_SEARCH_SETTINGS).await?;
+        let row_ids: Vec<String> = client.query(&query, &parameters).await?.iter().map(|row| row.get(0)).collect();
+        client.batch_execute(&format!("{write_script} {KEYED_PLAN_SETTINGS}")).await?;
+        let statement = format!("DELETE FROM ONLY {} WHERE ctid = ANY ($1::text[]::tid[])", self.table.name);
+        Ok(client.execute(&statement, &[&row_ids]).await?)
     }
 
     /// The count in the condition completes the DELETE before the first row is inserted. A full join is never a nested loop.
@@ -148,7 +175,8 @@ impl TableWrites {
         for (index, column) in table.iter_writable_columns() {
             returned += &format!(", stored.{} AS c{index}", column.quoted_name);
             values.push(format!(
-                "CASE substr(partial.c{mark_index}, {index} + 1, 1) WHEN 'u' THEN removed.c{index} ELSE partial.c{index}::{} END",
+                "CASE substr(partial.c{mark_index}, {index} + 1, 1) WHEN 'u' THEN removed.c{index} ELSE ({})::{} END",
+                column.format_input(&format!("partial.c{index}")),
                 column.type_name
             ));
         }
@@ -165,6 +193,7 @@ impl TableWrites {
 
     /// Also inserts the partial rows. Their deletes come last and apart, because a DELETE in a CTE locks row by row.
     async fn delete_rows(&self, client: &Client) -> Result<u64> {
+        client.batch_execute(KEYED_PLAN_SETTINGS).await?;
         let mut parameters = Vec::new();
         let delete = self.format_delete(&self.deleted_rows.bind_arrays("deleted", &mut parameters));
         if self.partial_rows.numbers.is_empty() {
@@ -179,19 +208,25 @@ impl TableWrites {
         Ok(row_count + client.execute(&reinsert, &parameters).await?)
     }
 
-    pub async fn execute_statements(self, client: &Client) -> Result<()> {
-        let name = &self.table.name;
+    /// Leaves the transaction restricted to the table's owner.
+    pub async fn execute_statements(self, client: &Client, settings: &SourceSettings) -> Result<()> {
+        if !self.is_truncated && self.deleted_count == 0 && self.copy_data.is_empty() {
+            return Ok(());
+        }
+        let (name, write_script) = (&self.table.name, settings.format_write_script(&self.table.owner_name));
+        client.batch_execute(&write_script).await?;
         if self.is_truncated {
             // TRUNCATE refuses a table that a foreign key references, even as a replica.
             let command = if self.table.is_referenced { "DELETE FROM" } else { "TRUNCATE" };
             client.batch_execute(&format!("{command} ONLY {name}")).await?;
         }
         if self.deleted_count > 0 {
-            client
-                .batch_execute(if self.table.has_key() { KEYED_PLAN_SETTINGS } else { KEYLESS_PLAN_SETTINGS })
-                .await?;
+            let row_count = match self.table.has_key() {
+                true => self.delete_rows(client).await?,
+                false => self.delete_keyless_rows(client, &write_script).await?,
+            };
             ensure!(
-                self.delete_rows(client).await? == self.deleted_count,
+                row_count == self.deleted_count,
                 PermanentError("the target lacks a row that the source has updated or deleted".to_owned())
             );
         }

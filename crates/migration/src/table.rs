@@ -11,9 +11,69 @@ pub struct Column {
     pub type_name: String,
     pub type_oid: u32,
     pub type_modifier: i32,
+    /// Without domains and type modifier.
+    #[serde(default)]
+    pub base_type_name: String,
+    /// Whether a cast from `text` to the base type can differ from the type's input function.
+    #[serde(default)]
+    pub has_text_cast: bool,
     pub is_generated: bool,
     /// The equality operator, if the column belongs to the key that identifies a row.
     pub key_operator: Option<String>,
+    /// The collation of the key's index, unless it is the column's.
+    pub key_collation: Option<String>,
+}
+
+impl Column {
+    /// Returns an expression that converts `text_expression` to the base type with that type's input function.
+    pub fn format_input(&self, text_expression: &str) -> String {
+        match self.base_type_name.as_str() {
+            type_name if !self.has_text_cast => format!("{text_expression}::{type_name}"),
+            type_name @ ("json" | "jsonb") => {
+                format!("pg_catalog.{type_name}_in(pg_catalog.textout({text_expression}))")
+            }
+            // For every other type, this function passes a JSON string to the input function.
+            type_name => format!(
+                "(SELECT value FROM pg_catalog.json_to_record(JSON_OBJECT('value': {text_expression})) AS input (value {type_name}))"
+            ),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct ColumnVersion {
+    xmin: String,
+    has_missing_value: bool,
+}
+
+/// Reveals `ALTER COLUMN TYPE ... USING` with the same type, whose new values pgoutput does not send.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableVersion {
+    file_node: u32,
+    columns: Vec<ColumnVersion>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RewriteEffect {
+    None,
+    /// Every rewrite updates the catalog row of a column that was added with a default, so only the rows can tell.
+    Unknown,
+    AlteredColumn,
+}
+
+impl TableVersion {
+    /// A column's values change only if its catalog row and the table's file both do.
+    pub fn classify_rewrite(&self, current: &Self) -> RewriteEffect {
+        let classify_column = |(old, new): (&ColumnVersion, &ColumnVersion)| match old.has_missing_value {
+            _ if old.xmin == new.xmin || self.file_node == current.file_node => RewriteEffect::None,
+            true => RewriteEffect::Unknown,
+            false => RewriteEffect::AlteredColumn,
+        };
+        if self.columns.len() != current.columns.len() {
+            return RewriteEffect::AlteredColumn;
+        }
+        self.columns.iter().zip(&current.columns).map(classify_column).max().unwrap_or(RewriteEffect::None)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,13 +81,18 @@ pub struct Table {
     pub oid: u32,
     /// Qualified, and quoted for SQL.
     pub name: String,
+    #[serde(default)]
+    pub owner_name: String,
     /// Those that pgoutput sends.
     pub columns: Vec<Column>,
+    /// Quoted. Before PostgreSQL 18, `columns` lacks the generated ones.
+    #[serde(default)]
+    pub stored_column_names: Vec<String>,
     /// Whether rows whose keys have different text never conflict, so that concurrent transactions can write them.
     pub has_independent_rows: bool,
     pub is_referenced: bool,
-    /// Reveals `ALTER COLUMN TYPE ... USING` with the same type, whose new values pgoutput does not send.
-    pub column_versions: Option<String>,
+    #[serde(default)]
+    pub version: TableVersion,
 }
 
 impl Table {

@@ -1,23 +1,41 @@
-SELECT c.oid::bigint, c.oid::regclass::text AS name,
+WITH RECURSIVE domains (domain_oid, base_oid) AS (
+    SELECT oid, typbasetype FROM pg_type WHERE typtype = 'd'
+    UNION ALL SELECT domain_oid, typbasetype FROM domains JOIN pg_type ON oid = base_oid AND typtype = 'd'
+), base_types AS MATERIALIZED (
+    SELECT jsonb_object_agg(domain_oid, base_oid) AS by_domain FROM domains JOIN pg_type ON oid = base_oid AND typtype <> 'd'
+)
+SELECT c.oid::bigint, c.oid::regclass::text AS name, pg_get_userbyid(relowner) AS owner_name,
     ARRAY(SELECT json_build_object('name', attname, 'quoted_name', '"' || replace(attname, '"', '""') || '"',
             'type_name', format_type(atttypid, atttypmod), 'type_oid', atttypid::bigint, 'type_modifier', atttypmod,
+            'base_type_name', format_type(base.oid, -1),
+            'has_text_cast', EXISTS (SELECT FROM pg_cast JOIN pg_proc ON pg_proc.oid = base.typinput
+                WHERE (castsource, casttarget) = ('text'::regtype, base.oid) AND castmethod <> 'i'
+                    AND (castmethod = 'f' OR prosrc NOT IN ('textin', 'varcharin', 'bpcharin'))),
             'is_generated', attgenerated <> '',
-            'key_operator', (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
-                FROM unnest(key.indkey::int2[], key.indclass::oid[]) AS part (number, class)
-                JOIN pg_opclass ON pg_opclass.oid = class
-                JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
-                JOIN pg_operator ON pg_operator.oid = amopopr WHERE number = attnum LIMIT 1))
-        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+            'key_operator', part.operator,
+            'key_collation', nullif(nullif(part.collation_oid, attcollation), 0)::regcollation::text)
+        FROM pg_attribute
+        JOIN pg_type AS base ON base.oid = coalesce((by_domain ->> atttypid::text)::oid, atttypid)
+        LEFT JOIN LATERAL (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) AS operator, collation_oid
+            FROM unnest(key.indkey::int2[], key.indclass::oid[], key.indcollation::oid[]) AS part (number, class, collation_oid)
+            JOIN pg_opclass ON pg_opclass.oid = class
+            JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
+            JOIN pg_operator ON pg_operator.oid = amopopr WHERE number = attnum LIMIT 1) AS part ON true
+        WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
             AND (attgenerated = '' OR attgenerated = 's' AND current_setting('server_version_num')::int >= 180000)
         ORDER BY attnum) AS columns,
+    ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute
+        WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v' ORDER BY attnum) AS stored_column_names,
     NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indisunique OR indisexclusion)
             AND indexrelid IS DISTINCT FROM key.indexrelid)
         AND coalesce((SELECT bool_and(atttypid = ANY ('{int2,int4,int8,uuid,text,varchar,bytea,date,timestamp,timestamptz}'::regtype[])
                 AND NOT EXISTS (SELECT FROM pg_collation WHERE oid = ANY (key.indcollation) AND NOT collisdeterministic))
             FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (key.indkey)), false) AS has_independent_rows,
     EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid) AS is_referenced,
-    (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) AS column_versions
-FROM pg_class AS c
+    json_build_object('file_node', relfilenode::bigint, 'columns', ARRAY(
+        SELECT json_build_object('xmin', xmin::text, 'has_missing_value', atthasmissing)
+        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)) AS version
+FROM base_types, pg_class AS c
 LEFT JOIN pg_index AS key ON indrelid = c.oid AND indimmediate AND indisvalid AND NOT indisexclusion
     AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
 WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384 AND relnamespace::regnamespace::text <> 'information_schema'

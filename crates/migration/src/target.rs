@@ -1,62 +1,77 @@
 //! Superuser connections to the compute nodes, in which no ordinary trigger, rule or foreign key action fires.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use anyhow::{Context, Result, anyhow, ensure};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::SslMode;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Config, Row};
-use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::SESSION_OPTIONS;
+use crate::tls::create_tls_connector;
+use crate::{MINIMAL_OPTIONS, SESSION_OPTIONS};
 
-const TARGET_OPTIONS: &str = "-c session_replication_role=replica -c event_triggers=off -c transaction_timeout=0 -c waterline.enable_speculation=off";
+const TARGET_OPTIONS: &str = "-c session_replication_role=replica -c event_triggers=off -c transaction_timeout=0 \
+    -c waterline.enable_speculation=off -c waterline.enable_executor_reuse=off";
 /// Objects that a dump gives no owner, such as extensions, then belong to the bootstrap superuser.
 const SET_ROLE: &str = "SELECT set_config('role', pg_get_userbyid(10), false)";
+/// A node of an earlier release would accept the setting as a placeholder, and run owners' functions as the superuser.
+const HAS_RESTRICTED_ROLE: &str = "SELECT current_setting('waterline.restricted_role', true) IS NOT NULL";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+pub const INVALID_CATALOG_NAME: &str = "3D000";
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
 static NEXT_NODE_INDEX: AtomicUsize = AtomicUsize::new(0);
 
-#[derive(Clone)]
-pub struct TargetDatabase {
+pub struct ClusterAccess {
     /// The host and port of each compute node.
     pub addresses: Vec<(String, u16)>,
-    pub name: String,
     pub user: String,
     pub password: String,
     /// In PEM format, if the cluster uses TLS.
     pub trusted_certificates: Option<Vec<u8>>,
 }
 
+#[derive(Clone)]
+pub struct TargetDatabase {
+    pub name: String,
+    /// Is called for each connection, because secrets, authorities and nodes change during a migration.
+    read_access: Arc<dyn Fn() -> Result<ClusterAccess> + Send + Sync>,
+    session_options: &'static str,
+}
+
 impl TargetDatabase {
+    pub fn new(name: &str, read_access: impl Fn() -> Result<ClusterAccess> + Send + Sync + 'static) -> Self {
+        Self { name: name.to_owned(), read_access: Arc::new(read_access), session_options: SESSION_OPTIONS }
+    }
+
     pub fn with_name(&self, name: &str) -> Self {
         Self { name: name.to_owned(), ..self.clone() }
     }
 
-    async fn connect_to_node(&self, node_index: usize) -> Result<Connection> {
-        let ((host, port), mut roots) = (&self.addresses[node_index], rustls::RootCertStore::empty());
-        for certificate in CertificateDer::pem_slice_iter(self.trusted_certificates.as_deref().unwrap_or_default()) {
-            roots.add(certificate?)?;
-        }
-        let builder = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-        let builder = builder.with_safe_default_protocol_versions()?;
-        let tls = MakeRustlsConnect::new(builder.with_root_certificates(roots).with_no_client_auth());
+    /// Its connections lack the options that give values one text form.
+    pub fn with_default_settings(&self) -> Self {
+        Self { session_options: MINIMAL_OPTIONS, ..self.clone() }
+    }
+
+    async fn connect_to_node(&self, address: &(String, u16)) -> Result<Connection> {
+        let ((host, port), access) = (address, (self.read_access)()?);
+        let tls = create_tls_connector(access.trusted_certificates.as_deref())?;
         let mut config = Config::new();
-        config.host(host).port(*port).dbname(&self.name).user(&self.user).password(&self.password);
-        config.options(format!("{SESSION_OPTIONS} {TARGET_OPTIONS}")).application_name("waterline migrate");
-        config.ssl_mode(if self.trusted_certificates.is_some() { SslMode::Require } else { SslMode::Disable });
+        config.host(host).port(*port).dbname(&self.name).user(&access.user).password(&access.password);
+        config.options(format!("{} {TARGET_OPTIONS}", self.session_options)).application_name("waterline migrate");
+        config.ssl_mode(if access.trusted_certificates.is_some() { SslMode::Require } else { SslMode::Disable });
         let log_in = async {
             let (client, socket) = config.connect(tls).await?;
             let socket_task = tokio::spawn(socket).abort_handle();
-            let connection = Connection { client, socket_task, database: self.clone(), node_index };
+            let connection = Connection { client, socket_task, database: self.clone(), address: address.clone() };
             connection.client.batch_execute(SET_ROLE).await?;
+            let is_upgraded: bool = connection.client.query_one(HAS_RESTRICTED_ROLE, &[]).await?.get(0);
+            ensure!(is_upgraded, "it runs an earlier release; upgrade it");
             anyhow::Ok(connection)
         };
         let result = timeout(CONNECT_TIMEOUT, log_in).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
@@ -65,11 +80,13 @@ impl TargetDatabase {
 
     /// Uses the compute nodes in turn, and skips those that are down.
     pub async fn open_connection(&self) -> Result<Connection> {
-        let (first_index, node_count) = (NEXT_NODE_INDEX.fetch_add(1, Ordering::Relaxed), self.addresses.len());
+        let (first_index, addresses) =
+            (NEXT_NODE_INDEX.fetch_add(1, Ordering::Relaxed), (self.read_access)()?.addresses);
         let mut result = Err(anyhow!("the cluster has no compute node"));
-        for index in first_index..first_index + node_count {
-            result = self.connect_to_node(index % node_count).await;
-            if result.is_ok() {
+        for index in first_index..first_index + addresses.len() {
+            result = self.connect_to_node(&addresses[index % addresses.len()]).await;
+            // A missing database is missing on every node.
+            if result.as_ref().err().is_none_or(|error| crate::get_sqlstate(error) == Some(INVALID_CATALOG_NAME)) {
                 break;
             }
         }
@@ -81,7 +98,7 @@ pub struct Connection {
     client: Client,
     socket_task: AbortHandle,
     database: TargetDatabase,
-    node_index: usize,
+    address: (String, u16),
 }
 
 impl Drop for Connection {
@@ -95,14 +112,14 @@ impl Connection {
     pub async fn run_monitored<T>(&self, operation: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
         let probe_node = async || loop {
             sleep(PROBE_INTERVAL).await;
-            if self.database.connect_to_node(self.node_index).await.is_ok() {
+            if self.database.connect_to_node(&self.address).await.is_ok() {
                 break;
             }
         };
         tokio::select! {
             result = operation(&self.client) => result,
             () = async { while timeout(PROBE_TIMEOUT, probe_node()).await.is_ok() {} } => {
-                Err(anyhow!("the compute node {:?} has not responded for {PROBE_TIMEOUT:?}", self.database.addresses[self.node_index]))
+                Err(anyhow!("the compute node {:?} has not responded for {PROBE_TIMEOUT:?}", self.address))
             }
         }
     }

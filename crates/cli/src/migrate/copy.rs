@@ -12,12 +12,13 @@ use futures::{TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Semaphore};
 use waterline_client::Client;
+use waterline_migration::PermanentError;
+use waterline_migration::settings::{format_role_statement, quote_literal};
 use waterline_migration::table::Table;
 use waterline_migration::target::Connection;
-use waterline_migration::{PermanentError, get_sqlstate};
 use waterline_types::TableId;
 
-use super::snapshot::{INVALID_SNAPSHOT_SQLSTATES, Snapshot, release_snapshots};
+use super::snapshot::{Snapshot, allow_retry_after_loss, is_snapshot_lost, release_snapshots};
 use super::state::Migration;
 use crate::load::destination::Destination;
 use crate::load::job::{CACHE_BYTES, LoadJob, abort_job};
@@ -85,9 +86,7 @@ impl Copier<'_> {
         );
         let [size_bytes, page_count]: [i64; 2] =
             match self.migration.source.run_script(&snapshot.format_script(table, &query)).await {
-                Err(error) if get_sqlstate(&error).is_some_and(|code| INVALID_SNAPSHOT_SQLSTATES.contains(&code)) => {
-                    return Ok(None);
-                }
+                Err(error) if is_snapshot_lost(&error) => return Ok(None),
                 result => serde_json::from_str(&result?)?,
             };
         let task_page_count = page_count / (size_bytes / TASK_BYTES + 1) + 1;
@@ -111,15 +110,21 @@ impl Copier<'_> {
         }
     }
 
+    /// Commits the open transaction of `connection`.
     async fn copy_pages(&self, connection: &Connection, table: &Table, copy: &TableCopy, task: i64) -> Result<()> {
         let (columns, first_page) = (table.format_writable_columns(), task * copy.task_page_count);
+        let settings = &self.migration.plan.settings;
         let query = format!(
-            "SET enable_seqscan = off; COPY (SELECT {columns} FROM ONLY {} WHERE ctid >= '({first_page},0)' AND ctid < '({},0)') TO STDOUT",
+            "SET enable_seqscan = off; SET lc_monetary = {};
+            COPY (SELECT {columns} FROM ONLY {} WHERE ctid >= '({first_page},0)' AND ctid < '({},0)') TO STDOUT",
+            quote_literal(settings.get_transfer_locale()),
             table.name,
             first_page + copy.task_page_count
         );
+        connection.execute_script(&settings.format_write_script(&table.owner_name)).await?;
         let producer = self.migration.source.spawn_script(&copy.snapshot.format_script(table, &query))?;
-        connection.copy_from_process(&table.format_copy_statement(), producer).await
+        connection.copy_from_process(&table.format_copy_statement(), producer).await.map_err(allow_retry_after_loss)?;
+        connection.execute_script("COMMIT").await
     }
 
     async fn run_job(&self, table: &Table, copy: &TableCopy, destination: &Destination, size_bytes: u64) -> Result<()> {
@@ -130,10 +135,12 @@ impl Copier<'_> {
         let run_task = |task| async move {
             if !state.is_task_finished(task) {
                 let _permit = self.task_permits.acquire().await?;
+                waterline_types::fail_points::pause_if_enabled("migration_before_copy_task");
                 let connection = self.migration.target.open_connection().await?;
                 connection
                     .execute_script(&format!("SET waterline.load_job = '{}'; SET waterline.load_task = {task}", job.id))
                     .await?;
+                connection.execute_script("BEGIN").await?;
                 self.copy_pages(&connection, table, copy, task.into()).await?;
                 self.add_progress(size_bytes / u64::from(task_count));
             }
@@ -159,6 +166,7 @@ impl Copier<'_> {
     async fn resolve_earlier_job(
         &self,
         connection: &Connection,
+        table: &Table,
         destination: &Destination,
         can_resume: bool,
     ) -> Result<bool> {
@@ -168,7 +176,11 @@ impl Copier<'_> {
                 abort_job(&self.client, id).await?;
             }
         }
-        Ok(!connection.query_rows(&format!("SELECT FROM ONLY {} LIMIT 1", destination.name), &[]).await?.is_empty())
+        // The planner evaluates the constant parts of index expressions.
+        connection.execute_script(&format!("BEGIN; {}", format_role_statement(&table.owner_name))).await?;
+        let rows = connection.query_rows(&format!("SELECT FROM ONLY {} LIMIT 1", table.name), &[]).await?;
+        connection.execute_script("COMMIT").await?;
+        Ok(!rows.is_empty())
     }
 
     async fn copy_table(&self, table: &Table, size_bytes: u64) -> Result<()> {
@@ -183,7 +195,9 @@ impl Copier<'_> {
             resumed_copy = copy.map(|copy| TableCopy { task_count: row.get(1), task_page_count: row.get(2), ..copy });
         }
         let destination = self.describe_destination(&connection, table).await?;
-        if old_lsn.is_some() && self.resolve_earlier_job(&connection, &destination, resumed_copy.is_some()).await? {
+        if old_lsn.is_some()
+            && self.resolve_earlier_job(&connection, table, &destination, resumed_copy.is_some()).await?
+        {
             self.add_progress(size_bytes);
         } else if let Some(copy) = resumed_copy {
             self.run_job(table, &copy, &destination, size_bytes).await?;
@@ -197,7 +211,6 @@ impl Copier<'_> {
                 connection.execute_script("BEGIN").await?;
                 copy.save_row(&connection, table, old_lsn).await?;
                 self.copy_pages(&connection, table, &copy, 0).await?;
-                connection.execute_script("COMMIT").await?;
                 self.add_progress(size_bytes);
             }
         }

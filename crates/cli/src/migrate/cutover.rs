@@ -1,41 +1,78 @@
 //! The two ends of a migration: `cutover` and `abort`. Either can be repeated after an interruption.
+//!
+//! Invariant: a cutover succeeds only if this very run has shown that the target lacks nothing: by the stream, directly
+//! before it drops the slot, or by comparing all rows if an earlier run has dropped it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use waterline_migration::apply::fetch_applied_cursor;
-use waterline_migration::get_sqlstate;
-use waterline_migration::source::format_lsn;
+use waterline_migration::source::{format_lsn, wait_for_output};
+use waterline_migration::spool::Cursor;
+use waterline_migration::target::Connection;
+use waterline_migration::{PermanentError, get_sqlstate};
+use waterline_types::fail_points::pause_if_enabled;
 
+use super::continuity::check_stream_continuity;
 use super::copy::require_finished_copy;
 use super::preparation::REMOVE_PROGRESS_SCHEMA;
 use super::snapshot::release_snapshots;
 use super::state::{COMMAND_LOCK, CUTOVER_FILE, Migration, PLAN_FILE};
-use super::worker::{ApplyGuard, start_worker, stop_worker};
+use super::verify::{begin_transactions, compare_tables, verify_rewritten_tables};
+use super::worker::{ApplyGuard, spawn_dependent_process, start_worker, stop_worker};
 
 /// The source must commit no change for at least this long.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(500);
 const OBJECT_NOT_IN_PREREQUISITE_STATE: &str = "55000";
-const UNDEFINED_TABLE: &str = "42P01";
 const OPEN_WRITERS_QUERY: &str = "
 SELECT string_agg(name, ', ') FROM (
     SELECT 'process ' || pid FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL AND usesysid IS NOT NULL
     UNION ALL SELECT 'prepared ' || quote_literal(gid) FROM pg_prepared_xacts WHERE database = current_database()) AS writers (name)";
-/// Prints one JSON string for each sequence, with the statement that sets it.
-const SEQUENCES_SCRIPT: &str = r"
+/// Prints a JSON string that changes with the set of relations and large objects, and then one for each sequence, with the
+/// statement that sets it.
+const UNPUBLISHED_STATE_SCRIPT: &str = r"
+SELECT to_json(concat(count(*), ' ', sum(oid::bigint), ' ', EXISTS (SELECT FROM pg_largeobject_metadata)))
+FROM pg_class WHERE relkind IN ('r', 'S') AND relpersistence <> 't';
 SELECT format('SELECT to_json(format(''SELECT setval(%%L, %%s, %%L);'', %L, last_value, is_called)) FROM %1$s', oid::regclass)
 FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't'
-    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, pg_class.oid, 'e')) \gexec";
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, pg_class.oid, 'e'))
+ORDER BY oid \gexec";
 
-async fn copy_sequences(migration: &Migration) -> Result<()> {
-    let output = migration.source.run_script(SEQUENCES_SCRIPT).await?;
-    let statements = output.lines().map(serde_json::from_str).collect::<Result<Vec<String>, _>>()?;
-    let set_sequences = async |statements: &[String]| {
-        migration.target.open_connection().await?.execute_script(&statements.concat()).await
-    };
-    try_join_all(statements.chunks(statements.len() / migration.plan.job_count + 1).map(&set_sequences)).await.map(drop)
+fn create_write_error(evidence: impl std::fmt::Display) -> PermanentError {
+    PermanentError(format!(
+        "the source is still being written ({evidence}); stop its writers and run the cutover again"
+    ))
+}
+
+/// What a write can change without appearing in the stream. Unlike a dump of the schema, it is quick to read.
+#[derive(PartialEq)]
+struct UnpublishedState {
+    relation_summary: String,
+    sequence_statements: Vec<String>,
+}
+
+impl UnpublishedState {
+    async fn fetch_state(migration: &Migration) -> Result<Self> {
+        let output = migration.source.run_script(UNPUBLISHED_STATE_SCRIPT).await?;
+        let mut lines = output.lines().map(serde_json::from_str::<String>);
+        let relation_summary = lines.next().context("the source has returned no summary of its relations")??;
+        Ok(Self { relation_summary, sequence_statements: lines.collect::<Result<_, _>>()? })
+    }
+
+    async fn copy_sequences(&self, migration: &Migration) -> Result<()> {
+        let set_sequences = async |statements: &[String]| {
+            migration.target.open_connection().await?.execute_script(&statements.concat()).await
+        };
+        let chunks = self.sequence_statements.chunks(self.sequence_statements.len() / migration.plan.job_count + 1);
+        try_join_all(chunks.map(&set_sequences)).await.map(drop)
+    }
+
+    async fn require_unchanged(&self, migration: &Migration) -> Result<()> {
+        let is_unchanged = Self::fetch_state(migration).await? == *self;
+        ensure!(is_unchanged, create_write_error("a sequence has advanced, or a table or large object is new"));
+        Ok(())
+    }
 }
 
 /// pgoutput sends nothing for materialized views.
@@ -48,7 +85,10 @@ async fn refresh_materialized_views(migration: &Migration) -> Result<()> {
         connection.execute_script(&format!("REFRESH MATERIALIZED VIEW {view} WITH NO DATA")).await?;
     }
     while let Some(view) = views.pop_front() {
-        match connection.execute_script(&format!("REFRESH MATERIALIZED VIEW {view}")).await {
+        connection.execute_script(&format!("BEGIN; {}", migration.plan.settings.format_script())).await?;
+        let result = connection.execute_script(&format!("REFRESH MATERIALIZED VIEW {view}")).await;
+        connection.execute_script(if result.is_ok() { "COMMIT" } else { "ROLLBACK" }).await?;
+        match result {
             // It reads a view that is not populated yet.
             Err(error)
                 if get_sqlstate(&error) == Some(OBJECT_NOT_IN_PREREQUISITE_STATE) && deferred_count < views.len() =>
@@ -64,81 +104,138 @@ async fn refresh_materialized_views(migration: &Migration) -> Result<()> {
 
 async fn require_no_open_writers(migration: &Migration) -> Result<()> {
     let writers = migration.source.run_script(OPEN_WRITERS_QUERY).await?;
-    ensure!(
-        writers.is_empty(),
-        "the source is still being written (open transactions: {writers}); end them and run the cutover again"
-    );
+    ensure!(writers.is_empty(), create_write_error(format!("open transactions: {writers}")));
     Ok(())
 }
 
-/// Returns the LSN through which the target equals the source. After an error the migration continues.
-async fn complete_target(migration: &Migration) -> Result<u64> {
-    require_finished_copy(migration).await?;
-    start_worker(migration).await?;
-    let guard = ApplyGuard::pause_worker(migration).await?;
-    let (start_lsn, idle_timer) = (migration.source.emit_marker().await?, tokio::time::sleep(MIN_IDLE_DURATION));
+async fn require_unchanged_source(migration: &Migration) -> Result<()> {
     // pg_dump would wait for the locks of open DDL.
     require_no_open_writers(migration).await?;
-    migration.check_source_unchanged().await?;
-    let start_cursor = guard.apply_until(start_lsn).await?;
-    migration.retry_operation(async || refresh_materialized_views(migration).await).await?;
-    migration.retry_operation(async || copy_sequences(migration).await).await?;
-    idle_timer.await;
+    match migration.check_source_unchanged().await?.first() {
+        Some(table) => Err(create_write_error(format!("{} was rewritten", table.name)).into()),
+        None => Ok(()),
+    }
+}
+
+/// Returns an LSN through which the source has committed nothing after `cursor` and `state`.
+async fn require_idle_source(
+    migration: &Migration,
+    guard: &ApplyGuard<'_>,
+    cursor: Cursor,
+    state: &UnpublishedState,
+) -> Result<u64> {
+    require_unchanged_source(migration).await?;
     // Must precede the marker, which then follows the commit of each writer that has ended meanwhile.
     require_no_open_writers(migration).await?;
     let end_lsn = migration.source.emit_marker().await?;
-    let change_count = guard.apply_until(end_lsn).await?.change_count - start_cursor.change_count;
-    ensure!(
-        change_count == 0,
-        "the source is still being written (changes during the cutover: {change_count}); stop its writers and run the cutover again"
-    );
-    // The stream has no DDL, and no rows of a table that was created during the cutover.
-    migration.check_source_unchanged().await?;
-    migration.directory.write_json(CUTOVER_FILE, &end_lsn)?;
-    stop_worker(migration).await?;
+    let change_count = guard.count_changes_until(cursor, end_lsn).await?;
+    ensure!(change_count == 0, create_write_error(format!("changes during the cutover: {change_count}")));
+    tokio::try_join!(check_stream_continuity(migration), state.require_unchanged(migration))?;
     Ok(end_lsn)
 }
 
-/// The application may have written to the source again after a cutover was interrupted at `lsn`.
-async fn resume_cutover(migration: &Migration, lsn: u64) -> Result<u64> {
-    stop_worker(migration).await?;
-    let read_progress = async || fetch_applied_cursor(&migration.target.open_connection().await?).await;
-    match migration.retry_operation(read_progress).await {
-        Err(error) if get_sqlstate(&error) == Some(UNDEFINED_TABLE) => {}
-        result => {
-            result?;
-            std::fs::remove_file(migration.directory.path.join(CUTOVER_FILE))?;
-            return complete_target(migration).await;
-        }
-    }
-    let query = format!(
-        "SELECT count(*) FROM (SELECT FROM (SELECT slot_name FROM pg_replication_slots WHERE slot_name = '{}' OFFSET 0) AS slot,
-            pg_logical_slot_peek_binary_changes(slot_name, NULL, NULL, 'proto_version', '1', 'publication_names', slot_name::text)
-        GROUP BY xid::text HAVING max(lsn) > '{}' AND bool_or(chr(get_byte(data, 0)) IN ('I', 'U', 'D', 'T'))) AS transactions",
-        migration.plan.slot_name,
-        format_lsn(lsn)
-    );
-    let transaction_count = migration.retry_operation(async || migration.source.run_script(&query).await).await?;
-    ensure!(
-        transaction_count == "0",
-        "the source was written after the interrupted cutover at LSN {} (transactions that the target lacks: \
-         {transaction_count}); abort the migration",
-        format_lsn(lsn)
-    );
-    Ok(lsn)
+/// Returns an open transaction that has restored the suspended objects and dropped the progress.
+async fn begin_finalization(migration: &Migration) -> Result<Connection> {
+    let connection = migration.target.open_connection().await?;
+    connection.execute_script(&format!("BEGIN; {REMOVE_PROGRESS_SCHEMA}")).await?;
+    Ok(connection)
 }
 
-/// Drops the slot and the publication, and then the migration's directory.
-async fn remove_migration(migration: &Migration) -> Result<()> {
-    release_snapshots(migration)?;
-    let name = &migration.plan.slot_name;
-    let script = format!(
+fn format_slot_drop(name: &str) -> String {
+    format!(
         "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE starts_with(slot_name, '{name}');
-        SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{name}';
-        DROP PUBLICATION IF EXISTS {name}"
+        SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{name}';"
+    )
+}
+
+/// A wait would outdate the cutover's checks, so this fails instead, and then leaves both the slot and the publication.
+async fn drop_slot_without_waiting(migration: &Migration) -> Result<()> {
+    let name = &migration.plan.slot_name;
+    let script =
+        format!("SET lock_timeout = '1s'; BEGIN; DROP PUBLICATION IF EXISTS {name}; {} COMMIT", format_slot_drop(name));
+    let child = spawn_dependent_process(&mut migration.source.create_script_command(&script)?)?;
+    wait_for_output(child).await.map(drop).with_context(|| format!("cannot drop the slot and the publication {name}"))
+}
+
+/// Returns the LSN through which the target equals the source. Until the slot is dropped, an error lets the migration continue.
+async fn cut_over_with_slot(migration: &Migration) -> Result<u64> {
+    require_finished_copy(migration).await?;
+    start_worker(migration).await?;
+    require_no_open_writers(migration).await?;
+    // Precedes the check of the schema, which then accounts for all relations of this summary.
+    let mut state = UnpublishedState::fetch_state(migration).await?;
+    let rewritten_tables = migration.check_source_unchanged().await?;
+    if !rewritten_tables.is_empty() {
+        verify_rewritten_tables(migration, &rewritten_tables).await?;
+    }
+    let guard = ApplyGuard::pause_worker(migration).await?;
+    let (start_lsn, idle_timer) = (migration.source.emit_marker().await?, tokio::time::sleep(MIN_IDLE_DURATION));
+    let cursor = guard.apply_until(start_lsn).await?;
+    pause_if_enabled("cutover_after_catch_up");
+    migration.retry_operation(async || refresh_materialized_views(migration).await).await?;
+    pause_if_enabled("cutover_after_refresh");
+    state.sequence_statements = UnpublishedState::fetch_state(migration).await?.sequence_statements;
+    state.copy_sequences(migration).await?;
+    pause_if_enabled("cutover_after_sequences");
+    migration.directory.write_json(CUTOVER_FILE, &start_lsn)?;
+    // Every wait for the target's readers precedes the last check.
+    let finalization = begin_finalization(migration).await?;
+    pause_if_enabled("cutover_after_finalization");
+    idle_timer.await;
+    let end_lsn = require_idle_source(migration, &guard, cursor, &state).await?;
+    stop_worker(migration).await?;
+    pause_if_enabled("cutover_after_last_check");
+    drop_slot_without_waiting(migration).await?;
+    pause_if_enabled("cutover_after_slot_drop");
+    finalization.execute_script("COMMIT").await?;
+    pause_if_enabled("cutover_after_commit");
+    Ok(end_lsn)
+}
+
+/// Completes a cutover that was interrupted after `lsn` and has dropped the slot. The source may have been written since.
+async fn cut_over_without_slot(migration: &Migration, lsn: u64) -> Result<u64> {
+    stop_worker(migration).await?;
+    begin_finalization(migration).await?.execute_script("COMMIT").await?;
+    refresh_materialized_views(migration).await?;
+    require_no_open_writers(migration).await?;
+    let state = UnpublishedState::fetch_state(migration).await?;
+    migration.check_schema_unchanged().await?;
+    let end_lsn = migration.source.emit_marker().await?;
+    let connections = begin_transactions(migration, "pg_class").await?;
+    let differences = compare_tables(migration, &migration.plan.tables, None, connections).await?;
+    ensure!(
+        differences.is_empty(),
+        PermanentError(format!(
+            "the source or the target was written after the interrupted cutover at LSN {}, and the stream has ended; \
+             abort the migration:\n{}",
+            format_lsn(lsn),
+            Vec::from_iter(differences.into_iter().map(|difference| difference.message)).join("\n")
+        ))
     );
-    let result = migration.retry_operation(async || migration.source.run_script(&script).await).await;
-    result.with_context(|| format!("cannot drop the slot and the publication {name}; run this command again"))?;
+    state.copy_sequences(migration).await?;
+    require_no_open_writers(migration).await?;
+    state.require_unchanged(migration).await?;
+    drop_slot_without_waiting(migration).await?;
+    Ok(end_lsn)
+}
+
+/// Undoes an unfinished cutover, unless the slot or the target's progress is gone. Then it returns that cutover's LSN.
+async fn try_undo_cutover(migration: &Migration) -> Result<Option<u64>> {
+    let Some(lsn) = migration.directory.read_json(CUTOVER_FILE)? else { return Ok(None) };
+    let slot_query = format!("SELECT 1 FROM pg_replication_slots WHERE slot_name = '{}'", migration.plan.slot_name);
+    let progress_query = "SELECT FROM pg_namespace WHERE nspname = 'waterline_migration'";
+    if migration.source.run_script(&slot_query).await?.is_empty()
+        || migration.target.open_connection().await?.query_rows(progress_query, &[]).await?.is_empty()
+    {
+        return Ok(Some(lsn));
+    }
+    std::fs::remove_file(migration.directory.path.join(CUTOVER_FILE))?;
+    start_worker(migration).await?;
+    Ok(None)
+}
+
+fn remove_directory(migration: &Migration) -> Result<()> {
+    release_snapshots(migration)?;
     // The rename is atomic, so no later migration finds a part of these files.
     let removed_directory = tempfile::tempdir_in(migration.directory.path.with_file_name(""))?;
     std::fs::rename(&migration.directory.path, &removed_directory)?;
@@ -148,20 +245,17 @@ async fn remove_migration(migration: &Migration) -> Result<()> {
 pub async fn run_cutover(migration: &Migration) -> Result<()> {
     let _command_lock = migration.directory.acquire_lock(COMMAND_LOCK).await?;
     ensure!(migration.directory.has_file(PLAN_FILE), "the migration has ended");
-    let lsn = match migration.directory.read_json(CUTOVER_FILE)? {
-        Some(lsn) => resume_cutover(migration, lsn).await?,
-        None => complete_target(migration).await?,
+    let attempt_cutover = async || match try_undo_cutover(migration).await? {
+        Some(lsn) => cut_over_without_slot(migration, lsn).await,
+        None => cut_over_with_slot(migration).await,
     };
-    let remove_schema = async || {
-        let connection = migration.target.open_connection().await?;
-        // With a separate COMMIT, the script of a killed command is rolled back.
-        connection.execute_script(&format!("BEGIN; {REMOVE_PROGRESS_SCHEMA}")).await?;
-        connection.execute_script("COMMIT").await
+    let lsn = match migration.retry_operation(attempt_cutover).await {
+        Err(error) if try_undo_cutover(migration).await.is_err() => {
+            return Err(error.context("the cutover was interrupted; run it again"));
+        }
+        result => result?,
     };
-    migration.retry_operation(remove_schema).await.context("the cutover was interrupted; run it again")?;
-    remove_migration(migration)
-        .await
-        .context("the target is ready for the application, but the clean-up has failed")?;
+    remove_directory(migration).context("the target is ready for the application, but the clean-up has failed")?;
     println!("source_lsn {}\nthe database {:?} is ready for the application", format_lsn(lsn), migration.plan.database);
     Ok(())
 }
@@ -173,8 +267,12 @@ pub async fn abort_migration(migration: &Migration) -> Result<()> {
         None => "is incomplete; drop it before the next start".to_owned(),
     };
     stop_worker(migration).await?;
-    remove_migration(migration).await?;
+    release_snapshots(migration)?;
     let (slot_name, database) = (&migration.plan.slot_name, &migration.plan.database);
+    let script = format!("{} DROP PUBLICATION IF EXISTS {slot_name}", format_slot_drop(slot_name));
+    let result = migration.retry_operation(async || migration.source.run_script(&script).await).await;
+    result.with_context(|| format!("cannot drop the slot and the publication {slot_name}; run this command again"))?;
+    remove_directory(migration)?;
     println!("dropped_slot {slot_name}\nthe target database {database:?} {target_state}");
     Ok(())
 }

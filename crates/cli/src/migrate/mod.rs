@@ -3,8 +3,11 @@
 mod continuity;
 mod copy;
 mod cutover;
+mod locale;
 mod preparation;
 mod report;
+mod schema;
+mod settings;
 mod snapshot;
 mod start;
 mod state;
@@ -28,7 +31,7 @@ pub enum MigrateCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Compare each table's checksum in the source and the target, at one position
+    /// Compare each table's checksum in the source and the target at one position, and recompute expression indexes
     Verify(MigrationTarget),
     /// Once the application has stopped writing: catch up, set the sequences and drop the source's slot
     Cutover(MigrationTarget),
@@ -40,12 +43,15 @@ pub enum MigrateCommand {
 
 pub async fn run_command(command: MigrateCommand) -> Result<()> {
     let open_migration = Migration::open_existing;
+    let open_current_migration = |target: &MigrationTarget| {
+        open_migration(target).and_then(|migration| migration.plan.require_current_format().map(|()| migration))
+    };
     match command {
         MigrateCommand::Start(arguments) => start::start_migration(arguments).await,
         MigrateCommand::Status { target, json } => status::print_status(&open_migration(&target)?, json).await,
-        MigrateCommand::Verify(target) => verify::compare_checksums(&open_migration(&target)?).await,
-        MigrateCommand::Cutover(target) => cutover::run_cutover(&open_migration(&target)?).await,
+        MigrateCommand::Verify(target) => verify::compare_checksums(&open_current_migration(&target)?).await,
+        MigrateCommand::Cutover(target) => cutover::run_cutover(&open_current_migration(&target)?).await,
         MigrateCommand::Abort(target) => cutover::abort_migration(&open_migration(&target)?).await,
-        MigrateCommand::Worker(target) => worker::run_worker(&open_migration(&target)?).await,
+        MigrateCommand::Worker(target) => worker::run_worker(&open_current_migration(&target)?).await,
     }
 }

@@ -2,10 +2,13 @@
 
 use anyhow::{Result, ensure};
 use waterline_migration::apply::format_progress_schema;
+use waterline_migration::dump::{join_statements, split_dump};
+use waterline_migration::settings::quote_literal;
+use waterline_migration::target::INVALID_CATALOG_NAME;
 use waterline_migration::{PermanentError, get_sqlstate};
 
 use super::continuity::{SLOT_FILE, create_recorded_slot};
-use super::report::{INVALID_CATALOG_NAME, open_maintenance_connection};
+use super::report::open_maintenance_connection;
 use super::state::Migration;
 
 const SUSPEND_OBJECTS: &str = include_str!("suspend_objects.sql");
@@ -39,10 +42,10 @@ pub async fn prepare_databases(migration: &Migration) -> Result<()> {
     if !directory.has_file(SLOT_FILE) {
         create_slot(migration).await?;
     }
+    let database = format!("\"{}\"", plan.database.replace('"', "\"\""));
     let connection = match target.open_connection().await {
         Err(error) if get_sqlstate(&error) == Some(INVALID_CATALOG_NAME) => {
-            let statement =
-                format!("CREATE DATABASE \"{}\" {}", plan.database.replace('"', "\"\""), plan.database_options);
+            let statement = format!("CREATE DATABASE {database} {}", plan.database_options);
             open_maintenance_connection(migration).await?.execute_script(&statement).await?;
             target.open_connection().await?
         }
@@ -54,11 +57,14 @@ pub async fn prepare_databases(migration: &Migration) -> Result<()> {
         ensure!(is_own_schema, PermanentError(format!("another migration fills the database {:?}", plan.database)));
         return Ok(());
     }
+    let format_setting =
+        |(name, value): &(String, String)| format!("ALTER DATABASE {database} SET {name} = {};", quote_literal(value));
     let script = format!(
-        "{} COMMENT ON SCHEMA waterline_migration IS '{}';\n{}\n{SUSPEND_OBJECTS}",
+        "{} COMMENT ON SCHEMA waterline_migration IS '{}';\n{}{}\n{SUSPEND_OBJECTS}",
         format_progress_schema(plan.job_count)?,
         plan.slot_name,
-        plan.schema_dump
+        join_statements(&split_dump(&plan.schema_dump)?),
+        String::from_iter(plan.database_settings.iter().map(format_setting))
     );
     // With a separate COMMIT, the script of a killed worker is rolled back.
     connection.execute_script(&format!("BEGIN; {script}")).await?;

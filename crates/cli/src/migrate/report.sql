@@ -1,4 +1,12 @@
-WITH relations AS (
+WITH RECURSIVE type_parts (whole, part) AS (
+    SELECT oid, greatest(typelem, typbasetype) FROM pg_type WHERE typelem <> 0 OR typbasetype <> 0
+    UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class ON oid = attrelid WHERE attnum > 0 AND oid >= 16384
+    UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
+), oid_types (type_oid) AS (
+    -- The target has other OIDs, so it hashes the values of these types differently.
+    SELECT oid FROM pg_type WHERE typtype = 'e' OR typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^reg'
+    UNION SELECT whole FROM type_parts JOIN oid_types ON part = type_oid
+), relations AS (
     SELECT oid, oid::regclass AS name, relpersistence, relreplident, relowner, relkind,
         EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, pg_class.oid, 'e')) AS is_member
     FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace::regnamespace::text <> 'information_schema'
@@ -18,6 +26,18 @@ WHERE (SELECT count(*) FROM pg_stat_replication) + 3 > current_setting('max_wal_
 UNION ALL SELECT true, format('the role %I lacks the CREATE privilege on the database', current_user)
 WHERE NOT has_database_privilege(current_database(), 'CREATE')
 UNION ALL SELECT true, 'the database has large objects; move them to a bytea column' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)
+UNION ALL SELECT true, format('%s is hash-partitioned by an enum or an OID type, so its rows belong to other partitions in the target; '
+    'use pg_dump', partrelid::regclass)
+FROM pg_partitioned_table WHERE partstrat = 'h' AND (SELECT count(*) > 1 FROM pg_inherits WHERE inhparent = partrelid) AND (
+    EXISTS (SELECT FROM pg_attribute JOIN oid_types ON type_oid = atttypid WHERE attrelid = partrelid AND attnum = ANY (partattrs))
+    OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (partclass) AND opcintype = 'anyenum'::regtype))
+UNION ALL SELECT DISTINCT true, format('the cutover cannot refresh %s, because %s', reader.oid::regclass,
+    format(CASE WHEN input.relispopulated THEN 'its owner may not read %s' ELSE '%s is not populated' END, input.oid::regclass))
+FROM pg_class AS reader JOIN pg_rewrite ON ev_class = reader.oid
+JOIN pg_depend ON (classid, objid, refclassid) = ('pg_rewrite'::regclass, pg_rewrite.oid, 'pg_class'::regclass)
+JOIN pg_class AS input ON input.oid = refobjid AND input.oid <> reader.oid AND input.relkind IN ('r', 'p', 'v', 'm', 'f')
+WHERE reader.relkind = 'm' AND reader.relispopulated AND refobjsubid <> 0
+    AND NOT (input.relispopulated AND has_column_privilege(reader.relowner, input.oid, refobjsubid::int2, 'SELECT'))
 UNION ALL SELECT true, format('the role %I cannot publish %s; grant it the role %s', current_user, name, relowner::regrole)
 FROM tables WHERE NOT pg_has_role(relowner, 'USAGE')
 UNION ALL SELECT true, format('the role %I cannot read all of %s; it needs SELECT and BYPASSRLS', current_user, name)
@@ -40,6 +60,9 @@ FROM pg_proc, regexp_match(coalesce(pg_get_function_sqlbody(oid), prosrc),
 WHERE oid >= 16384 AND words IS NOT NULL AND probin IS NULL
 UNION ALL SELECT false, format('the setting %s of ALTER DATABASE or ALTER ROLE IN DATABASE is not copied', split_part(setting, '=', 1))
 FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, unnest(setconfig) AS setting WHERE datname = current_database()
+    AND (setrole <> 0 OR setting !~* '^(timezone|timezone_abbreviations|default_text_search_config|lc_monetary)=')
+UNION ALL SELECT false, 'the encoding is SQL_ASCII and the target''s is UTF8, so text must be valid UTF-8, and lengths will count characters'
+WHERE current_setting('server_encoding') = 'SQL_ASCII'
 UNION ALL SELECT true, 'synchronous_standby_names has *, so commits could wait for the migration; name the standbys'
 WHERE current_setting('synchronous_standby_names') LIKE '%*%'
 UNION ALL SELECT false, 'the privileges of GRANT ON DATABASE are not copied'

@@ -4,7 +4,7 @@ use std::io::{PipeWriter, Write};
 use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use waterline_migration::source::{DISABLE_TRANSACTION_TIMEOUT, SourceError, parse_lsn};
@@ -16,11 +16,26 @@ use crate::process::{Process, spawn_in_new_session};
 /// The psql processes that keep the exporting transactions open.
 const EXPORTERS_FILE: &str = "exporters.json";
 /// The exporter has ended, or the table was rewritten.
-pub const INVALID_SNAPSHOT_SQLSTATES: [&str; 3] = ["22023", "42704", "55000"];
+const INVALID_SNAPSHOT_SQLSTATES: [&str; 3] = ["22023", "42704", "55000"];
+/// Identifies the current snapshot. Its name does not: a restarted source gives the same names to other snapshots.
+const FINGERPRINT_EXPRESSION: &str =
+    "encode(sha256(convert_to(concat(pg_postmaster_start_time(), pg_current_snapshot()), 'UTF8')), 'hex')";
+
+/// Returns whether a script of [`Snapshot::format_script`] has failed because its snapshot cannot read the table any more.
+pub fn is_snapshot_lost(error: &anyhow::Error) -> bool {
+    let sqlstate = error.downcast_ref::<SourceError>().and_then(SourceError::get_sqlstate);
+    sqlstate.is_some_and(|sqlstate| INVALID_SNAPSHOT_SQLSTATES.contains(&sqlstate))
+}
+
+/// Makes the loss of a snapshot a transient error, because the retry exports another one.
+pub fn allow_retry_after_loss(error: anyhow::Error) -> anyhow::Error {
+    if is_snapshot_lost(&error) { anyhow!("the snapshot is lost: {error:#}") } else { error }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Snapshot {
     name: String,
+    fingerprint: String,
     pub lsn: u64,
 }
 
@@ -42,7 +57,7 @@ impl Snapshot {
             input_writer,
             "{DISABLE_TRANSACTION_TIMEOUT}BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ;
             CREATE_REPLICATION_SLOT {temporary_slot} TEMPORARY LOGICAL pgoutput USE_SNAPSHOT;
-            DROP_REPLICATION_SLOT {temporary_slot}; SELECT pg_export_snapshot();"
+            DROP_REPLICATION_SLOT {temporary_slot}; SELECT pg_export_snapshot(); SELECT {FINGERPRINT_EXPRESSION};"
         )?;
         let mut command = source.create_psql_command("&replication=database").into_std();
         // A process that holds the write end of its own input never reads the end of it.
@@ -55,9 +70,9 @@ impl Snapshot {
             migration.directory.write_json(EXPORTERS_FILE, &exporters)?;
         }
         while child.try_wait()?.is_none() {
-            if let [slot, name, ""] = Vec::from_iter(std::fs::read_to_string(&output)?.split('\n'))[..] {
+            if let [slot, name, fingerprint, ""] = Vec::from_iter(std::fs::read_to_string(&output)?.split('\n'))[..] {
                 let lsn = parse_lsn(slot.split('|').nth(1).context("the new slot has no consistent point")?)?;
-                return Ok((Self { name: name.to_owned(), lsn }, input_writer));
+                return Ok((Self { name: name.to_owned(), fingerprint: fingerprint.to_owned(), lsn }, input_writer));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -70,12 +85,16 @@ impl Snapshot {
         format!(
             "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{}'; LOCK ONLY {} IN ACCESS SHARE MODE;
             DO $$ BEGIN
+                IF {FINGERPRINT_EXPRESSION} <> '{}' THEN
+                    RAISE 'another snapshot has the name of the exported one' USING ERRCODE = '55000';
+                END IF;
                 IF NOT EXISTS (SELECT FROM pg_class WHERE oid = {oid} AND relfilenode = pg_relation_filenode(oid)) THEN
                     RAISE '% was truncated or rewritten after the snapshot', {oid}::regclass USING ERRCODE = '55000';
                 END IF;
             END $$; {query}",
             self.name,
             table.name,
+            self.fingerprint,
             oid = table.oid
         )
     }

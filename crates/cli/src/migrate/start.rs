@@ -10,7 +10,9 @@ use waterline_migration::source::SourceUrl;
 use waterline_migration::table::TABLES_QUERY;
 
 use super::continuity::check_stream_continuity;
-use super::report::{SourceDatabase, print_report};
+use super::locale::SourceDatabase;
+use super::report::print_report;
+use super::settings::SettingsDescription;
 use super::state::{
     COMMAND_LOCK, CUTOVER_FILE, Migration, MigrationTarget, PLAN_FILE, POLL_INTERVAL, Plan, create_source,
 };
@@ -31,9 +33,12 @@ pub struct StartArguments {
     /// The target database, which must be empty or missing [default: the name of the source]
     #[arg(long)]
     database: Option<String>,
-    /// How many connections copy, apply or verify at once [default: 8]
+    /// How many connections copy or verify at once [default: 8]
     #[arg(long, short, value_parser = clap::value_parser!(u8).range(1..=64))]
     jobs: Option<u8>,
+    /// Apply changes on all connections, and divide large transactions. Readers of the target then see parts of transactions
+    #[arg(long)]
+    parallel_apply: bool,
     /// Only report what would be refused
     #[arg(long)]
     check: bool,
@@ -55,6 +60,7 @@ fn hide_source_argument(url: &str) -> Result<()> {
 async fn plan_migration(arguments: &StartArguments, source_url: SourceUrl) -> Result<Migration> {
     let source = create_source(source_url.clone())?;
     let database = SourceDatabase::fetch_description(&source).await?;
+    let source_settings = SettingsDescription::fetch_from_source(&source).await?;
     let plan = Plan {
         source_url,
         slot_name: format!("waterline_migration_{:x}", UNIX_EPOCH.elapsed()?.as_micros()),
@@ -63,19 +69,23 @@ async fn plan_migration(arguments: &StartArguments, source_url: SourceUrl) -> Re
         job_count: arguments.jobs.unwrap_or(DEFAULT_JOB_COUNT).into(),
         tables: source.query_rows(TABLES_QUERY).await?,
         schema_dump: source.dump_schema().await?,
+        settings: source_settings.to_settings(),
+        database_settings: Vec::new(),
+        is_apply_parallel: arguments.parallel_apply,
     };
     ensure!((1..=63).contains(&plan.database.len()), "--database must have 1 to 63 bytes");
-    let migration = Migration::new(&arguments.target, plan)?;
-    print_report(&migration, &database).await?;
+    let mut migration = Migration::new(&arguments.target, plan)?;
+    print_report(&mut migration, &database, &source_settings).await?;
     Ok(migration)
 }
 
-/// Only the password may differ from the plan's.
+/// Only the password and `--parallel-apply` may differ from the plan's.
 async fn resume_migration(
     arguments: &StartArguments,
     source_url: Option<SourceUrl>,
     mut plan: Plan,
 ) -> Result<Migration> {
+    plan.require_current_format()?;
     ensure!(
         source_url.as_ref().is_none_or(|url| url.public_url == plan.source_url.public_url)
             && arguments.database.as_ref().is_none_or(|name| *name == plan.database)
@@ -85,14 +95,15 @@ async fn resume_migration(
         plan.database
     );
     let new_url = source_url.filter(|url| url.password.is_some() && *url != plan.source_url);
-    let has_new_password = new_url.is_some();
+    let has_new_plan = new_url.is_some() || arguments.parallel_apply && !plan.is_apply_parallel;
+    plan.is_apply_parallel |= arguments.parallel_apply;
     plan.source_url = new_url.unwrap_or(plan.source_url);
     let migration = Migration::new(&arguments.target, plan)?;
     ensure!(
         !migration.directory.has_file(CUTOVER_FILE),
         "the cutover was interrupted; run `waterline migrate cutover` again"
     );
-    if has_new_password || read_worker_state(&migration)?.is_some_and(|state| state.phase == Phase::Failed) {
+    if has_new_plan || read_worker_state(&migration)?.is_some_and(|state| state.phase == Phase::Failed) {
         stop_worker(&migration).await?;
     }
     Ok(migration)

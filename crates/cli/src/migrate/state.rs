@@ -1,6 +1,5 @@
 //! A migration's private directory, with its plan, locks and spool. The target database records the progress.
 
-use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -11,20 +10,20 @@ use clap::Args;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use waterline_compute::{Installation, derive_peer_password};
+use waterline_migration::apply::ApplyPlan;
+use waterline_migration::is_permanent;
+use waterline_migration::settings::SourceSettings;
 use waterline_migration::source::{Source, SourceUrl};
 use waterline_migration::spool::Spool;
-use waterline_migration::table::{TABLES_QUERY, Table};
-use waterline_migration::target::TargetDatabase;
-use waterline_migration::{create_schema_error, is_permanent};
+use waterline_migration::table::Table;
+use waterline_migration::target::{ClusterAccess, TargetDatabase};
 use waterline_protocol::config::split_address;
 use waterline_protocol::{ClusterConfig, Role};
 
-use super::continuity::check_stream_continuity;
-use super::report::split_dump;
 use crate::target::Target;
 
 pub const PLAN_FILE: &str = "plan.json";
-/// Exists once the target is complete, and only the clean-up remains.
+/// Exists from shortly before the cutover drops the slot.
 pub const CUTOVER_FILE: &str = "cutover.json";
 /// Held while a command starts or ends the worker or the migration.
 pub const COMMAND_LOCK: &str = "command.lock";
@@ -109,6 +108,39 @@ pub struct Plan {
     pub job_count: usize,
     pub tables: Vec<Table>,
     pub schema_dump: String,
+    #[serde(default)]
+    pub settings: SourceSettings,
+    /// The names and values that ALTER DATABASE gives the target.
+    #[serde(default)]
+    pub database_settings: Vec<(String, String)>,
+    #[serde(default)]
+    pub is_apply_parallel: bool,
+}
+
+impl Plan {
+    /// The plan of release 39505730 has no settings, and only `status` and `abort` accept it.
+    pub fn require_current_format(&self) -> Result<()> {
+        anyhow::ensure!(
+            !self.settings.values.is_empty(),
+            "an earlier release started this migration, so its copy may be wrong; abort it and start again"
+        );
+        Ok(())
+    }
+
+    pub fn get_apply_plan(&self) -> ApplyPlan<'_> {
+        ApplyPlan { tables: &self.tables, settings: &self.settings, is_parallel: self.is_apply_parallel }
+    }
+}
+
+fn read_cluster_access(config: &ClusterConfig) -> Result<ClusterAccess> {
+    let addresses = config.iter_nodes(Role::Compute).filter_map(|node| split_address(&node.address));
+    let read_file = |path: &Path| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    Ok(ClusterAccess {
+        addresses: addresses.map(|(host, port)| (host.to_owned(), port)).collect(),
+        user: "pg_waterline_peer".to_owned(),
+        password: derive_peer_password(&config.credentials.cluster_secret),
+        trusted_certificates: config.tls.as_ref().map(|tls| read_file(&tls.ca_certificate)).transpose()?,
+    })
 }
 
 pub fn create_source(url: SourceUrl) -> Result<Source> {
@@ -128,15 +160,8 @@ pub struct Migration {
 impl Migration {
     pub fn new(arguments: &MigrationTarget, plan: Plan) -> Result<Self> {
         let (config, directory) = (arguments.cluster.load_config()?, arguments.get_directory()?);
-        let addresses = config.iter_nodes(Role::Compute).filter_map(|node| split_address(&node.address));
-        let read_file = |path: &Path| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
-        let target = TargetDatabase {
-            addresses: addresses.map(|(host, port)| (host.to_owned(), port)).collect(),
-            name: plan.database.clone(),
-            user: "pg_waterline_peer".to_owned(),
-            password: derive_peer_password(&config.credentials.cluster_secret),
-            trusted_certificates: config.tls.as_ref().map(|tls| read_file(&tls.ca_certificate)).transpose()?,
-        };
+        let target_config = config.clone();
+        let target = TargetDatabase::new(&plan.database, move || target_config.with_current(read_cluster_access));
         let (source, spool) =
             (create_source(plan.source_url.clone())?, Spool { directory: directory.path.join("spool") });
         Ok(Self { config, config_path: arguments.cluster.get_config_path()?, directory, plan, source, target, spool })
@@ -149,29 +174,6 @@ impl Migration {
             arguments,
             plan.with_context(|| format!("no migration is in progress in {}", directory.path.display()))?,
         )
-    }
-
-    /// Fails if the schema, the publication or the slot was modified.
-    pub async fn check_source_unchanged(&self) -> Result<()> {
-        check_stream_continuity(self).await?;
-        let (dump, tables) =
-            tokio::try_join!(self.source.dump_schema(), self.source.query_rows::<Table>(TABLES_QUERY))?;
-        let old_dump = &self.plan.schema_dump;
-        for (first, second, change) in [(&dump, old_dump, "is new or altered"), (old_dump, &dump, "was dropped")] {
-            let entries: HashSet<_> = split_dump(second).collect();
-            if let Some((name, _)) = split_dump(first).find(|entry| !entries.contains(entry)) {
-                return Err(create_schema_error(format!("{name} {change}")));
-            }
-        }
-        match self.plan.tables.iter().zip(&tables).find(|(old_table, table)| old_table != table) {
-            Some((table, _)) => {
-                Err(create_schema_error(format!("{} was replaced, or a column of it altered", table.name)))
-            }
-            None if tables.len() != self.plan.tables.len() => {
-                Err(create_schema_error("a table was created or dropped"))
-            }
-            None => Ok(()),
-        }
     }
 
     /// Repeats `operation` after transient errors, until the retry timeout has passed since the first.

@@ -4,72 +4,131 @@ use std::cell::RefCell;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use waterline_migration::settings::format_role_statement;
 use waterline_migration::source::format_lsn;
 use waterline_migration::table::Table;
 use waterline_migration::target::Connection;
 
 use super::copy::require_finished_copy;
-use super::snapshot::Snapshot;
+use super::locale::SourceDatabase;
+use super::schema::{compare_column_orders, create_alteration_error};
+use super::settings::SettingsDescription;
+use super::snapshot::{Snapshot, allow_retry_after_loss};
 use super::state::Migration;
 use super::worker::{ApplyGuard, require_running_worker};
+
+/// The other indexes have copies of their table's values, which no setting affects.
+const EXPRESSION_INDEXES_QUERY: &str = "
+SELECT indexrelid, indexrelid::regclass::text FROM pg_index JOIN pg_class ON oid = indexrelid
+WHERE relkind = 'i' AND (indexprs IS NOT NULL OR indpred IS NOT NULL)";
+
+pub struct Difference<'a> {
+    table: &'a Table,
+    pub message: String,
+}
 
 /// A sum does not depend on the order of the rows.
 fn format_checksum_query(table: &Table) -> String {
     // A restored child table can have its inherited columns in another order.
-    let columns = Vec::from_iter(table.columns.iter().map(|column| column.quoted_name.as_str())).join(", ");
     format!(
         "SELECT format('%s rows, checksum %s', count(*),
-            coalesce(sum(('x' || md5(convert_to(ROW({columns})::text, 'UTF8')))::bit(64)::bigint), 0))
+            coalesce(sum(('x' || md5(convert_to(ROW({})::text, 'UTF8')))::bit(64)::bigint), 0))
         FROM ONLY {}",
+        table.stored_column_names.join(", "),
         table.name
     )
 }
 
-/// Returns the LSN and the differences.
-async fn find_differences(migration: &Migration) -> Result<(u64, Vec<String>)> {
-    let guard = ApplyGuard::pause_worker(migration).await?;
-    let (snapshot, _exporter_input) = Snapshot::export_snapshot(migration, false).await?;
-    migration.source.emit_marker().await?;
-    guard.apply_until(snapshot.lsn).await?;
+/// Returns a connection for each job, in a transaction that has read `first_table` and so has its snapshot.
+pub async fn begin_transactions(migration: &Migration, first_table: &str) -> Result<Vec<Connection>> {
+    let script = format!("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SELECT FROM {first_table} LIMIT 1");
     let begin_transaction = async |_| {
         let connection = migration.target.open_connection().await?;
-        connection
-            .execute_script("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; TABLE waterline_migration.lanes")
-            .await?;
+        connection.execute_script(&script).await?;
         anyhow::Ok(connection)
     };
-    let connections = try_join_all((0..migration.plan.job_count).map(&begin_transaction)).await?;
-    drop(guard);
-    let tables = RefCell::new(migration.plan.tables.iter());
+    try_join_all((0..migration.plan.job_count).map(&begin_transaction)).await
+}
+
+/// Without `snapshot`, it reads the source's current rows.
+pub async fn compare_tables<'a>(
+    migration: &Migration,
+    tables: &'a [Table],
+    snapshot: Option<&Snapshot>,
+    connections: Vec<Connection>,
+) -> Result<Vec<Difference<'a>>> {
+    let tables = RefCell::new(tables.iter());
     let take_table = || tables.borrow_mut().next();
-    let compare_tables = async |connection: Connection| {
+    let run_job = async |connection: Connection| {
         let mut differences = Vec::new();
         while let Some(table) = take_table() {
             let query = format_checksum_query(table);
-            let script = snapshot.format_script(table, &query);
+            let script = snapshot.map_or_else(|| query.clone(), |snapshot| snapshot.format_script(table, &query));
+            connection.execute_script(&format_role_statement(&table.owner_name)).await?;
             let results = tokio::try_join!(migration.source.run_script(&script), connection.query_rows(&query, &[]));
-            let (expected, rows) = results.with_context(|| format!("cannot verify {}", table.name))?;
+            let (expected, rows) =
+                results.map_err(allow_retry_after_loss).with_context(|| format!("cannot verify {}", table.name))?;
             let actual: &str = rows[0].get(0);
             if actual != expected {
-                differences.push(format!("{}: the source has {expected}; the target has {actual}", table.name));
+                let message = format!("{}: the source has {expected}; the target has {actual}", table.name);
+                differences.push(Difference { table, message });
             }
         }
         anyhow::Ok(differences)
     };
-    Ok((snapshot.lsn, try_join_all(connections.into_iter().map(&compare_tables)).await?.concat()))
+    Ok(try_join_all(connections.into_iter().map(&run_job)).await?.into_iter().flatten().collect())
+}
+
+/// Returns the LSN of the comparison and the differences.
+async fn find_differences<'a>(migration: &Migration, tables: &'a [Table]) -> Result<(u64, Vec<Difference<'a>>)> {
+    let guard = ApplyGuard::pause_worker(migration).await?;
+    let (snapshot, _exporter_input) = Snapshot::export_snapshot(migration, false).await?;
+    migration.source.emit_marker().await?;
+    guard.apply_until(snapshot.lsn).await?;
+    let connections = begin_transactions(migration, "waterline_migration.lanes").await?;
+    drop(guard);
+    Ok((snapshot.lsn, compare_tables(migration, tables, Some(&snapshot), connections).await?))
+}
+
+/// Fails if the rewrite of one of `tables` has changed values.
+pub async fn verify_rewritten_tables(migration: &Migration, tables: &[Table]) -> Result<()> {
+    match find_differences(migration, tables).await?.1.first() {
+        Some(difference) => Err(create_alteration_error(difference.table)),
+        None => migration.save_verified_versions(tables),
+    }
+}
+
+/// Finds what makes equal rows give other answers: the order of fields, the locale, and index entries.
+async fn find_semantic_differences(migration: &Migration) -> Result<Vec<String>> {
+    let (source, connection) = (&migration.source, migration.target.with_default_settings().open_connection().await?);
+    let mut findings = compare_column_orders(migration, &connection).await?;
+    findings.extend(SourceDatabase::fetch_description(source).await?.compare_locale(migration, &connection).await?);
+    let target_settings = SettingsDescription::fetch_from_target(&connection).await?;
+    findings.extend(SettingsDescription::fetch_from_source(source).await?.compare_money_scale(&target_settings));
+    let mut messages = Vec::from_iter(findings.into_iter().filter(|each| each.is_refusal).map(|each| each.message));
+    let connection = migration.target.open_connection().await?;
+    for row in connection.query_rows(EXPRESSION_INDEXES_QUERY, &[]).await? {
+        let (oid, name): (u32, &str) = (row.get(0), row.get(1));
+        connection.execute_script(&format!("BEGIN; {}", migration.plan.settings.format_script())).await?;
+        let rows = connection.query_rows("SELECT waterline.verify_index($1::oid) IS FALSE", &[&oid]).await;
+        if rows.with_context(|| format!("cannot verify {name}"))?[0].get(0) {
+            messages
+                .push(format!("{name}: the index has other entries than its rows give under the source's settings"));
+        }
+        connection.execute_script("COMMIT").await?;
+    }
+    Ok(messages)
 }
 
 pub async fn compare_checksums(migration: &Migration) -> Result<()> {
     require_running_worker(migration)?;
     require_finished_copy(migration).await?;
-    migration.check_source_unchanged().await?;
-    let (lsn, differences) = migration.retry_operation(async || find_differences(migration).await).await?;
-    ensure!(
-        differences.is_empty(),
-        "tables differ at the source's LSN {}:\n{}",
-        format_lsn(lsn),
-        differences.join("\n")
-    );
-    println!("equal_tables {}\nsource_lsn {}", migration.plan.tables.len(), format_lsn(lsn));
+    let (tables, rewritten_tables) = (&migration.plan.tables, migration.check_source_unchanged().await?);
+    let (lsn, differences) = migration.retry_operation(async || find_differences(migration, tables).await).await?;
+    let mut messages = Vec::from_iter(differences.into_iter().map(|difference| difference.message));
+    messages.extend(migration.retry_operation(async || find_semantic_differences(migration).await).await?);
+    ensure!(messages.is_empty(), "tables differ at the source's LSN {}:\n{}", format_lsn(lsn), messages.join("\n"));
+    migration.save_verified_versions(&rewritten_tables)?;
+    println!("equal_tables {}\nsource_lsn {}", tables.len(), format_lsn(lsn));
     Ok(())
 }

@@ -96,6 +96,13 @@ pub async fn stop_worker(migration: &Migration) -> Result<()> {
     Ok(())
 }
 
+/// The child is killed when the calling thread ends.
+#[allow(unsafe_code)]
+pub fn spawn_dependent_process(command: &mut tokio::process::Command) -> std::io::Result<tokio::process::Child> {
+    // SAFETY: the closure makes only a system call, which is safe between `fork` and `exec`.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) }.spawn()
+}
+
 /// While it exists, the worker applies nothing.
 pub struct ApplyGuard<'a> {
     migration: &'a Migration,
@@ -114,11 +121,23 @@ impl<'a> ApplyGuard<'a> {
     /// Applies the transactions that commit below `end_lsn`. A marker at or above it must have been emitted.
     pub async fn apply_until(&self, end_lsn: u64) -> Result<Cursor> {
         let Migration { target, plan, spool, .. } = self.migration;
-        let check_receiver =
-            || require_running_worker(self.migration)?.receive_error.map_or(Ok(false), |error| bail!(error));
-        self.migration
-            .retry_operation(async || apply_spool(target, &plan.tables, spool, end_lsn, check_receiver).await)
-            .await
+        let (plan, should_stop) = (plan.get_apply_plan(), || self.check_receiver().map(|()| false));
+        self.migration.retry_operation(async || apply_spool(target, &plan, spool, end_lsn, should_stop).await).await
+    }
+
+    /// Counts the changes after `cursor` that commit below the marker at `end_lsn`, without applying them.
+    pub async fn count_changes_until(&self, cursor: Cursor, end_lsn: u64) -> Result<u64> {
+        loop {
+            if let Some(change_count) = self.migration.spool.count_changes_until(cursor, end_lsn)? {
+                return Ok(change_count);
+            }
+            self.check_receiver()?;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn check_receiver(&self) -> Result<()> {
+        require_running_worker(self.migration)?.receive_error.map_or(Ok(()), |error| bail!(error))
     }
 }
 
@@ -138,19 +157,16 @@ impl Worker<'_> {
     }
 
     /// `pg_recvlogical` confirms to the source only what it has synced.
-    #[allow(unsafe_code)]
     async fn run_receiver(&self) -> Result<()> {
         let Migration { source, spool, plan, .. } = self.migration;
         let mut log = ReceiverLog::open_log(self.migration)?;
         spool.start_segment(true)?;
-        let mut command = source.create_receiver_command();
+        let mut command = source.create_receiver_command(plan.settings.get_transfer_locale());
         command.stderr(log.file.try_clone()?);
         command.args(["--start", "--no-loop", "--fsync-interval=1", "--status-interval=1", "--slot", &plan.slot_name]);
         command.args(["-oproto_version=1", "-omessages=true", &format!("-opublication_names={}", plan.slot_name)]);
         command.arg("--file").arg(spool.get_output_path()).stdin(self.lock.try_clone()?);
-        // SAFETY: the closure makes only a system call, which is safe between `fork` and `exec`.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let child = command.spawn().context("cannot run pg_recvlogical")?;
+        let child = spawn_dependent_process(&mut command).context("cannot run pg_recvlogical")?;
         let (process, start_time) = (Process::from_pid(child.id().unwrap_or_default())?, Instant::now());
         let mut exit = std::pin::pin!(child.wait_with_output());
         while self.migration.directory.has_file(PLAN_FILE) {
@@ -204,7 +220,7 @@ impl Worker<'_> {
         loop {
             drop(directory.acquire_lock(PAUSE_LOCK).await?);
             let _apply_lock = directory.acquire_lock(APPLY_LOCK).await?;
-            apply_spool(target, &plan.tables, spool, u64::MAX, is_paused).await?;
+            apply_spool(target, &plan.get_apply_plan(), spool, u64::MAX, is_paused).await?;
         }
     }
 

@@ -5,6 +5,7 @@ mod inverted_costs;
 mod offload;
 pub mod planner;
 mod replication;
+mod restricted_role;
 
 use pgrx::{pg_guard, pg_sys};
 
@@ -46,4 +47,5 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     pool::install_hooks();
     session::initialize();
     replication::install_hooks();
+    restricted_role::define_settings();
 }

@@ -1,0 +1,69 @@
+//! Reads the output of `pg_dump`. Its strings and identifiers have users' text, so only PostgreSQL's lexer may divide it.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use pg_query::protobuf::Token;
+
+const HEADER_PREFIX: &str = "-- Name: ";
+/// Newer minor versions keep this option in every column, and their own `pg_dump` omits it.
+const INTERNAL_OPTION: &str = "pg_attver";
+
+#[derive(PartialEq, Eq, Hash)]
+pub struct DumpEntry {
+    /// Such as `TABLE public.orders`.
+    pub description: String,
+    pub statements: String,
+}
+
+fn describe_object(header: &str) -> String {
+    let (name, fields) = header.split_once("; Type: ").unwrap_or((header, ""));
+    let (kind, fields) = fields.split_once("; Schema: ").unwrap_or((fields, "-"));
+    match fields.split("; Owner: ").next() {
+        None | Some("-") => format!("{kind} {name}"),
+        Some(schema) => format!("{kind} {schema}.{name}"),
+    }
+}
+
+/// Returns the text of `tokens`, which end with a semicolon, without `INTERNAL_OPTION`.
+fn format_statement(dump: &str, tokens: &[Range<usize>]) -> String {
+    let words = Vec::from_iter(tokens.iter().map(|range| &dump[range.clone()]));
+    let (start, end) = (tokens[0].start, tokens[tokens.len() - 1].end);
+    let is_column_change = words.starts_with(&["ALTER"]) && words.windows(2).any(|pair| pair == ["ALTER", "COLUMN"]);
+    let index = words.windows(3).position(|triple| matches!(triple, ["(" | ",", INTERNAL_OPTION, "="]));
+    let Some(index) = index.filter(|_| is_column_change) else { return dump[start..end].to_owned() };
+    let next_index = (index + 3..words.len()).find(|&next| matches!(words[next], "," | ")")).unwrap_or(words.len() - 1);
+    match (words[index], words[next_index]) {
+        ("(", ",") => format!("{}{}", &dump[start..tokens[index].end], &dump[tokens[next_index].end..end]),
+        ("(", _) => String::new(),
+        _ => format!("{}{}", &dump[start..tokens[index].start], &dump[tokens[next_index].start..end]),
+    }
+}
+
+/// Returns an entry for each object, after one for the session's settings.
+pub fn split_dump(dump: &str) -> Result<Vec<DumpEntry>> {
+    let mut entries = vec![DumpEntry { description: "session settings".to_owned(), statements: String::new() }];
+    let mut statement_tokens = Vec::new();
+    for token in pg_query::scan_tokens(dump).context("the output of pg_dump is not SQL")? {
+        let range = token.start as usize..token.end as usize;
+        if token.token == Token::SqlComment as i32 {
+            if let Some(header) = dump[range].strip_prefix(HEADER_PREFIX) {
+                entries.push(DumpEntry { description: describe_object(header), statements: String::new() });
+            }
+            continue;
+        }
+        statement_tokens.push(range);
+        if token.token == Token::Ascii59 as i32 {
+            let statement = format_statement(dump, &std::mem::take(&mut statement_tokens));
+            if !statement.is_empty() {
+                entries.last_mut().expect("the first entry exists").statements += &(statement + "\n");
+            }
+        }
+    }
+    anyhow::ensure!(statement_tokens.is_empty(), "the output of pg_dump ends inside a statement");
+    Ok(entries)
+}
+
+pub fn join_statements(entries: &[DumpEntry]) -> String {
+    String::from_iter(entries.iter().map(|entry| entry.statements.as_str()))
+}

@@ -1,0 +1,56 @@
+//! The source's settings, under which the target evaluates checks, generated columns, index keys and materialized views.
+//!
+//! The source writes values in forms that every setting reads alike, apart from `money`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub fn quote_literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// Until the transaction ends, statements run as `role_name`, which no function can leave. Empty means the superuser.
+pub fn format_role_statement(role_name: &str) -> String {
+    format!("SET LOCAL waterline.restricted_role = {};", quote_literal(role_name))
+}
+
+fn format_assignment(name: &str, value: &str) -> String {
+    format!("SELECT pg_catalog.set_config({}, {}, true);", quote_literal(name), quote_literal(value))
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SourceSettings {
+    pub values: BTreeMap<String, String>,
+    pub search_path: String,
+    /// The source's `lc_monetary`, if it stores `money` with another number of fractional digits than the C locale.
+    pub monetary_locale: Option<String>,
+}
+
+impl SourceSettings {
+    /// Returns the `lc_monetary` in which the source writes rows and the target reads them.
+    pub fn get_transfer_locale(&self) -> &str {
+        self.monetary_locale.as_deref().unwrap_or("C")
+    }
+
+    /// Returns a script that applies the settings to the superuser's transaction, whose `search_path` stays `pg_catalog`.
+    pub fn format_script(&self) -> String {
+        let assignments = String::from_iter(self.values.iter().map(|(name, value)| format_assignment(name, value)));
+        format!("{} SET LOCAL row_security = on; {assignments}", format_role_statement(""))
+    }
+
+    /// Returns a script after which the transaction writes tables as `owner_name`.
+    pub fn format_write_script(&self, owner_name: &str) -> String {
+        let search_path = match self.search_path.trim() {
+            "" => "pg_catalog".to_owned(),
+            schemas => format!("pg_catalog, {schemas}"),
+        };
+        format!(
+            "{}{}{}{}",
+            self.format_script(),
+            format_assignment("lc_monetary", self.get_transfer_locale()),
+            format_assignment("search_path", &search_path),
+            format_role_statement(owner_name)
+        )
+    }
+}
