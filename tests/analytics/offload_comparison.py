@@ -8,6 +8,7 @@ from typing import Any
 
 import psycopg
 
+from analytics.clauses import ClauseGenerator
 from analytics.expressions import ORDERED_KINDS, ExpressionGenerator, list_table_columns
 from analytics.queries import QueryGenerator
 from analytics.reports import REPORT_SETUP, ReportGenerator
@@ -23,7 +24,9 @@ SESSION_SETTINGS = {
     "IntervalStyle": ["postgres", "sql_standard", "iso_8601"],
     "extra_float_digits": ["1", "1", "0", "-3"],
     "bytea_output": ["hex", "escape"],
+    "timezone_abbreviations": ["Default", "Default", "Australia", "India"],
 }
+CLAUSE_QUERY_FACTOR = 4
 LOCAL_TIMEOUT = "5s"
 QUERY_CANCELED = "57014"
 
@@ -73,8 +76,10 @@ class OffloadComparison:
         # PostgreSQL can compute the outermost select list itself, but not that of a subquery.
         prefix = f"SELECT * FROM (SELECT id, {expression} AS value FROM facts WHERE id IN"
         if valid_ids := [str(row_id) for row_id, _, has_failed in outcomes if not has_failed]:
-            self.check_query(settings, f"{prefix} ({', '.join(valid_ids)}))")
-            self.check_query(settings, f"SELECT id, {expression} FROM facts WHERE id IN ({', '.join(valid_ids)})")
+            id_list = ", ".join(valid_ids)
+            self.check_query(settings, f"{prefix} ({id_list}))")
+            self.check_query(settings, f"SELECT id, {expression} FROM facts WHERE id IN ({id_list})")
+            self.check_query(settings, f"SELECT DISTINCT ({expression}) IS NULL FROM facts WHERE id IN ({id_list})")
         if depth == 1 and (failing_ids := [row_id for row_id, _, has_failed in outcomes if has_failed]):
             self.check_query(settings, f"{prefix} ({random.choice(failing_ids)}))", requires_error=True)
 
@@ -98,7 +103,7 @@ def describe_difference(expected: Outcome, actual: Outcome) -> str:
 
 
 def run_offload_seed(cluster: Cluster, seed: int, query_count: int, report: Report) -> None:
-    """Compares `query_count` each of expressions, queries and reports, over rows in every tier."""
+    """Compares `query_count` each of expressions, queries and reports, and more clauses, over rows in every tier."""
     random = Random(seed)
     cluster.query(REPORT_SETUP[0])
     *tiered_scripts, recent_script = generate_setup(random)
@@ -116,3 +121,5 @@ def run_offload_seed(cluster: Cluster, seed: int, query_count: int, report: Repo
             comparison.check_expression(settings, random)
             comparison.check_query(settings, *QueryGenerator(random).generate_statement())
             comparison.check_query(settings, ReportGenerator(random).generate_statement(), is_ordered=True)
+        for _ in range(CLAUSE_QUERY_FACTOR * query_count):
+            comparison.check_query("", *ClauseGenerator(random).generate_statement())

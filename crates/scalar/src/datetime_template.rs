@@ -45,7 +45,11 @@ enum Item {
 }
 
 #[derive(Clone)]
-pub struct DateTimeTemplate(Rc<[Item]>);
+pub struct DateTimeTemplate {
+    items: Rc<[Item]>,
+    /// The template `""` has no items either.
+    is_text_empty: bool,
+}
 
 fn find_keyword(text: &str, keywords: &'static str) -> &'static str {
     let is_prefix = |keyword: &&str| text.starts_with(keyword) || text.starts_with(&keyword.to_ascii_lowercase());
@@ -85,7 +89,7 @@ impl Parse for DateTimeTemplate {
                 });
             }
         }
-        Ok(Self(items.into()))
+        Ok(Self { items: items.into(), is_text_empty: template.is_empty() })
     }
 }
 
@@ -154,10 +158,10 @@ fn format_zone_field(keyword: &str, zone_name: &str, offset_seconds: i32) -> Opt
 impl DateTimeTemplate {
     /// Returns `None` for an infinite timestamp or an empty template.
     pub fn format_timestamp(&self, timestamp: i64, zone_name: &str, offset_seconds: i32) -> Option<String> {
-        let time = get_time(timestamp).filter(|_| !self.0.is_empty())?;
+        let time = get_time(timestamp).filter(|_| !self.is_text_empty)?;
         let date = CivilDate::from_days(timestamp.div_euclid(DAY));
         let mut output = String::new();
-        for item in self.0.iter() {
+        for item in self.items.iter() {
             let start = output.len();
             match *item {
                 Item::Literal(character) => output.push(character),
@@ -193,7 +197,7 @@ impl DateTimeTemplate {
         let parse_fields = || {
             let mut fields = [None; 3];
             let mut rest = text;
-            for item in self.0.iter() {
+            for item in self.items.iter() {
                 match *item {
                     Item::Literal(character @ ('-' | '/' | '.' | ' ')) => rest = rest.strip_prefix(character)?,
                     Item::Number { keyword, is_padded: true, ordinal: None } => {

@@ -28,6 +28,18 @@ pub fn validate_json(text: &str) -> Result<&str> {
     decode_json::<&RawValue>(text).map(|_| text)
 }
 
+/// PostgreSQL's operators decode every string of a `json` value, so they fail on `\u0000` or an unpaired surrogate anywhere in it.
+pub fn check_escapes(json: &str) -> Result<&str> {
+    let mut rest = if json.contains("\\u") { json } else { "" };
+    while let Some(start) = rest.find('"') {
+        let mut strings = serde_json::Deserializer::from_str(&rest[start..]).into_iter::<String>();
+        let string = strings.next().expect("the text starts with a quotation mark");
+        check_string(string.map_err(|error| sql_error!(Invalid, "invalid input syntax for type json: {error}"))?)?;
+        rest = &rest[start + strings.byte_offset()..];
+    }
+    Ok(json)
+}
+
 pub fn get_type_name(json: &str) -> &'static str {
     match json.trim_ascii_start().as_bytes().first() {
         Some(b'{') => "object",

@@ -72,6 +72,13 @@ pub fn list_row_fields(node: &Node) -> &[Node] {
     }
 }
 
+/// Returns a text that is equal for two expressions if they differ only in their positions in the statement.
+pub fn format_syntax(node: &Node) -> String {
+    ["location: ", "list_start: ", "list_end: "].into_iter().fold(format!("{node:?}"), |text, field| {
+        text.split(field).map(|part| part.trim_start_matches(|digit: char| digit.is_ascii_digit())).collect()
+    })
+}
+
 pub fn refuse_node(node: &Node) -> BindError {
     let construct = match &node.node {
         Some(NodeEnum::AArrayExpr(_)) => "an array, other than the operand of ANY or ALL".to_owned(),

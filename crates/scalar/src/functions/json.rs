@@ -4,9 +4,9 @@ use crate::json::*;
 use crate::kernel::define_functions;
 
 define_functions! {
-    "->"(json: Json, key: Text) -> Json = get_member(json, key)?;
+    "->"(json: Json, key: Text) -> Json = get_member(check_escapes(json)?, key)?;
     "->"(json: Jsonb, key: Text) -> Jsonb = get_member(json, key)?;
-    "->"(json: Json, index: Int4) -> Json = get_element(json, index)?;
+    "->"(json: Json, index: Int4) -> Json = get_element(check_escapes(json)?, index)?;
     "->"(json: Jsonb, index: Int4) -> Jsonb = get_binary_element(json, index)?;
     "@>"(left: JsonTree, right: JsonTree) -> Bool = left.contains_value(&right);
     "<@"(left: JsonTree, right: JsonTree) -> Bool = right.contains_value(&left);

@@ -1,6 +1,7 @@
 //! The types, collations, operators, casts and functions whose results on a query server are identical to PostgreSQL's.
 //!
-//! None depends on a parameter other than `TimeZone`. `tests/analytics/offload_comparison.py` compares them.
+//! None depends on a parameter other than `TimeZone` and `timezone_abbreviations`.
+//! `tests/analytics/offload_comparison.py` compares them.
 
 use std::ffi::{CStr, c_char};
 

@@ -31,6 +31,8 @@ impl Deparser {
         allowlist::check_collation(collation, "=")?;
         self.has_enums |= class == TypeClass::Enum;
         match class {
+            // It cannot be evaluated alone, and the SQL passes arguments by position.
+            _ if (*node).type_ == NodeTag::T_NamedArgExpr => refuse("a named argument"),
             TypeClass::String if collation == Oid::INVALID => refuse("text with an indeterminate collation"),
             _ if !parameters::is_parameter(node) => match self.deparse_node(node)? {
                 sql if sql.len() > MAX_SQL_BYTES => Err(format!("an expression exceeds {MAX_SQL_BYTES} bytes")),
@@ -211,7 +213,7 @@ impl Deparser {
     }
 
     unsafe fn deparse_case(&mut self, case: &pg_sys::CaseExpr) -> Result<String> {
-        let operand = (!case.arg.is_null()).then(|| self.deparse_expression(case.arg)).transpose()?;
+        let operand = (!case.arg.is_null()).then(|| self.deparse_repeatable(case.arg.cast())).transpose()?;
         let mut sql = "(CASE".to_owned();
         for branch in ffi::iter_pointers::<pg_sys::CaseWhen>(case.args) {
             let outer_operand = std::mem::replace(&mut self.case_operand, operand.clone());

@@ -11,6 +11,7 @@
 mod allowlist;
 mod estimate;
 mod expression;
+mod keys;
 mod parameters;
 mod projection;
 mod query;

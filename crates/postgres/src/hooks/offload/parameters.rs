@@ -42,6 +42,18 @@ pub unsafe fn remove_unused(template: &str, parameters: &[*mut Node]) -> (String
     (template, used_parameters)
 }
 
+/// Returns whether two templates are the same SQL for some values of `parameters`.
+pub unsafe fn may_be_equal(left: &str, right: &str, parameters: &[*mut Node]) -> bool {
+    let get_literal =
+        |part: &str| format_constant(parameters[part.parse::<usize>().expect("a placeholder is an index")]);
+    let may_match = |(position, (left, right)): (usize, (&str, &str))| match position % 2 {
+        0 => left == right,
+        _ => get_literal(left).zip(get_literal(right)).is_none_or(|(left, right)| left == right),
+    };
+    left.matches(DELIMITER).count() == right.matches(DELIMITER).count()
+        && left.split(DELIMITER).zip(right.split(DELIMITER)).enumerate().all(may_match)
+}
+
 /// `node` must not call a volatile function.
 pub unsafe fn is_parameter(node: *mut Node) -> bool {
     !depends_on_row(node, std::ptr::null_mut())

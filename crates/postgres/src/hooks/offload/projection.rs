@@ -1,5 +1,7 @@
 //! Splits the outermost select list into the columns that a query server returns and the expressions that PostgreSQL computes
 //! from them. So `to_char(sum(amount), ...)` or a user's function above an aggregate keeps a query eligible.
+//!
+//! **Invariant.** The split changes no row count. Only `DISTINCT` compares whole select lists, so its list is not split.
 
 use std::ffi::c_void;
 
@@ -48,7 +50,12 @@ impl SplitQuery {
         let template = deparser.deparse_query(query, &mut |deparser| {
             let mut splitter = Splitter { deparser, texts: Vec::new(), columns: std::ptr::null_mut(), refusal: None };
             for target in ffi::iter_pointers::<TargetEntry>((*query).targetList).filter(|&target| !(*target).resjunk) {
-                let output = split_expression((*target).expr.cast(), (&raw mut splitter).cast());
+                let output = if (*query).distinctClause.is_null() || (*query).hasDistinctOn {
+                    split_expression((*target).expr.cast(), (&raw mut splitter).cast())
+                } else {
+                    let sql = splitter.deparser.deparse_expression((*target).expr)?;
+                    splitter.add_column((*target).expr.cast(), sql)
+                };
                 outputs = pg_sys::lappend(outputs, output.cast());
             }
             if splitter.texts.is_empty() {

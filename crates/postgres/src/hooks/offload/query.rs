@@ -5,16 +5,18 @@
 
 use std::collections::HashMap;
 
-use pgrx::pg_sys::{self, List, Node, NodeTag, Query, RTEKind, RangeTblEntry, SortGroupClause, TargetEntry};
+use pgrx::pg_sys::{self, List, Node, NodeTag, Query, RTEKind, RangeTblEntry, TargetEntry};
 use waterline_protocol::offload::TABLE_ID_SCHEMA;
 
 use super::Result;
-use super::allowlist::{self, copy_text, refuse};
+use super::allowlist::{copy_text, refuse};
 use crate::access::relation;
 use crate::pg::ffi;
 
 /// A query server moves no condition below a limit. This is the largest count that it does not drop.
 const BARRIER_LIMIT: &str = " LIMIT 281474976710655";
+
+pub const ROW_LOCK_REASON: &str = "the statement locks or changes rows";
 
 /// By column number, why a column of a subquery was replaced by NULL. Only a reference to it makes the statement ineligible.
 type OmittedColumns = HashMap<i16, String>;
@@ -117,7 +119,7 @@ impl Deparser {
         deparse_targets: &mut dyn FnMut(&mut Self) -> Result<Vec<String>>,
     ) -> Result<String> {
         if query.commandType != pg_sys::CmdType::CMD_SELECT || !query.rowMarks.is_null() {
-            return Err("the statement locks or changes rows".to_owned());
+            return Err(ROW_LOCK_REASON.to_owned());
         } else if query.hasTargetSRFs {
             return refuse("a set-returning function");
         } else if query.limitOption == pg_sys::LimitOption::LIMIT_OPTION_WITH_TIES || query.groupDistinct {
@@ -146,14 +148,11 @@ impl Deparser {
         sql += &targets.reduce(|list, target| list + ", " + &target).unwrap_or_else(|| "true".to_owned());
         sql += &format_clause("FROM", &relations);
         sql += &condition;
-        let group_keys = if query.groupingSets.is_null() {
-            self.deparse_keys(query.groupClause)?
-        } else {
-            self.deparse_grouping_sets(query.groupingSets)?
-        };
+        let group_keys = self.deparse_group_clause(query)?;
         sql += &format_clause("GROUP BY", &group_keys);
-        // The only aggregate may be in an unused window, which is not deparsed.
-        let may_lose_aggregation = query.hasAggs && group_keys.is_empty() && !query.windowClause.is_null();
+        // The only aggregate may be in an unused window or in an omitted column of a subquery, which are not deparsed.
+        let may_omit_expressions = query.hasSubLinks || !query.windowClause.is_null();
+        let may_lose_aggregation = query.hasAggs && group_keys.is_empty() && may_omit_expressions;
         sql += if may_lose_aggregation && group_condition.is_empty() { " HAVING true" } else { &group_condition };
         sql += &self.deparse_order(query.sortClause, query.targetList)?;
         sql += &self.deparse_optional("LIMIT", query.limitCount)?;
@@ -169,6 +168,7 @@ impl Deparser {
             }
             let mut omitted_columns = OmittedColumns::new();
             let sql = self.deparse_subquery((*table).ctequery.cast(), Some(&mut omitted_columns))?;
+            check_omitted_columns(&*table, &omitted_columns)?;
             let level = self.levels.last_mut().expect("the query has a level");
             level.common_tables.insert(copy_text((*table).ctename), (index, omitted_columns));
             definitions.push(format!("w{}_{index} AS ({sql})", level.number));
@@ -312,53 +312,18 @@ impl Deparser {
             }
         }
     }
+}
 
-    unsafe fn get_key_expression(&self, reference: pg_sys::Index) -> *mut Node {
-        (*pg_sys::get_sortgroupref_tle(reference, self.get_current_query().targetList)).expr.cast()
-    }
-
-    /// Deparses the keys of GROUP BY, DISTINCT or PARTITION BY.
-    pub unsafe fn deparse_keys(&mut self, keys: *mut List) -> Result<Vec<String>> {
-        let deparse_key = |key: *mut SortGroupClause| {
-            allowlist::get_operator_name((*key).eqop, pg_sys::Oid::INVALID)?;
-            self.deparse_expression(self.get_key_expression((*key).tleSortGroupRef))
-        };
-        ffi::iter_pointers(keys).map(deparse_key).collect()
-    }
-
-    pub unsafe fn deparse_order(&mut self, keys: *mut List, targets: *mut List) -> Result<String> {
-        let deparse_key = |key: *mut SortGroupClause| {
-            let expression = pg_sys::get_sortgroupclause_expr(key, targets);
-            let sql = self.deparse_expression(expression)?;
-            allowlist::get_operator_name((*key).sortop, pg_sys::exprCollation(expression))?;
-            let direction = if (*key).reverse_sort { "DESC" } else { "ASC" };
-            Ok(format!("{sql} {direction} NULLS {}", if (*key).nulls_first { "FIRST" } else { "LAST" }))
-        };
-        Ok(format_clause("ORDER BY", &ffi::iter_pointers(keys).map(deparse_key).collect::<Result<Vec<_>>>()?))
-    }
-
-    unsafe fn deparse_grouping_sets(&mut self, sets: *mut List) -> Result<Vec<String>> {
-        use pg_sys::GroupingSetKind::*;
-        let deparse_set = |set: *mut pg_sys::GroupingSet| {
-            let (keyword, members) = match (*set).kind {
-                GROUPING_SET_ROLLUP => ("ROLLUP ", self.deparse_grouping_sets((*set).content)),
-                GROUPING_SET_CUBE => ("CUBE ", self.deparse_grouping_sets((*set).content)),
-                GROUPING_SET_SETS => ("GROUPING SETS ", self.deparse_grouping_sets((*set).content)),
-                _ => ("", ffi::iter_integers((*set).content).map(|key| self.deparse_set_member(key as u32)).collect()),
-            };
-            Ok(format!("{keyword}({})", members?.join(", ")))
-        };
-        ffi::iter_pointers(sets).map(deparse_set).collect()
-    }
-
-    /// A key is NULL outside its sets. The query server would treat an equal constant elsewhere in the query as that key.
-    unsafe fn deparse_set_member(&mut self, reference: pg_sys::Index) -> Result<String> {
-        let expression = self.get_key_expression(reference);
-        if super::parameters::is_parameter(expression) {
-            return refuse("a constant in a grouping set");
-        }
-        self.deparse_expression(expression)
-    }
+/// PostgreSQL evaluates every column of a WITH query that it materializes, and so raises the errors of unread ones.
+unsafe fn check_omitted_columns(table: &pg_sys::CommonTableExpr, omitted_columns: &OmittedColumns) -> Result<()> {
+    let is_materialized = match table.ctematerialized {
+        pg_sys::CTEMaterialize::CTEMaterializeDefault => table.cterefcount > 1,
+        option => option == pg_sys::CTEMaterialize::CTEMaterializeAlways,
+    };
+    let reason = ffi::iter_pointers::<TargetEntry>((*table.ctequery.cast::<Query>()).targetList)
+        .filter(|&target| is_materialized && !matches!((*(*target).expr).type_, NodeTag::T_Var | NodeTag::T_Const))
+        .find_map(|target| omitted_columns.get(&(*target).resno));
+    reason.cloned().map_or(Ok(()), Err)
 }
 
 unsafe fn format_table(entry: &RangeTblEntry) -> Result<String> {

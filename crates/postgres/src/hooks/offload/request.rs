@@ -14,7 +14,7 @@ use crate::access::relation;
 use crate::ddl;
 use crate::pg::ffi;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
-use crate::transaction::{self, parallel, snapshot};
+use crate::transaction::{self, snapshot};
 
 const SCHEMA_CHANGE_REASON: &str = "the schema has changed since the snapshot";
 
@@ -72,7 +72,7 @@ pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) ->
         (pg_sys::XactIsoLevel < pg_sys::XACT_SERIALIZABLE as i32, "the transaction is SERIALIZABLE"),
         // This precedes `resolve_tables`, which fails for a partition that did not exist then and that the plan omits.
         (relation::get_past_lsn().is_none(), SCHEMA_CHANGE_REASON),
-        (!parallel::is_worker(), "the statement runs in a parallel worker"),
+        (!pg_sys::IsInParallelMode(), "the statement runs inside a parallel query"),
         (pg_sys::GetDatabaseEncoding() == pg_sys::pg_enc::PG_UTF8 as i32, "the database encoding is not UTF8"),
         (!time_zone.eq_ignore_ascii_case("localtime"), "the time zone depends on the machine"),
         (!(query.has_enums && may_have_changed_catalog), "the transaction may have changed an enum type"),

@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, CustomScan, CustomScanState, NodeTag, PlanState, Target
 
 use super::allowlist::copy_text;
 use super::projection::SplitQuery;
+use super::query::ROW_LOCK_REASON;
 use super::request::{self, set_slot_value};
 use super::{Result, parameters};
 use crate::access::executor::OFFLOAD_SCAN_NAME;
@@ -48,6 +49,10 @@ pub unsafe fn register_methods() {
 }
 
 pub unsafe fn add_custom_scan(statement: &mut pg_sys::PlannedStmt, query: *mut pg_sys::Query) -> Result<()> {
+    // The deparser does not visit every subquery that the plan runs.
+    if !statement.rowMarks.is_null() {
+        return Err(ROW_LOCK_REASON.to_owned());
+    }
     let custom_private = SplitQuery::from_query(query)?.to_list();
     let child = statement.planTree;
     let mut targetlist = std::ptr::null_mut();
@@ -150,7 +155,15 @@ unsafe fn copy_local_row(child: *mut PlanState, result: *mut TupleTableSlot) -> 
 unsafe extern "C-unwind" fn fetch_next_row(node: *mut CustomScanState) -> *mut TupleTableSlot {
     let state = &mut *node.cast::<ScanState>();
     if state.outcome.is_null() {
+        // Parallel mode is for the local plan, which has no workers yet. It forbids the subtransactions of `parameters`.
+        let is_parallel = (*state.base.ss.ps.state).es_use_parallel_mode;
+        if is_parallel {
+            pg_sys::ExitParallelMode();
+        }
         let (Ok(outcome) | Err(outcome)) = state.run_remotely();
+        if is_parallel {
+            pg_sys::EnterParallelMode();
+        }
         state.outcome = pg_sys::pnstrdup(outcome.as_ptr().cast(), outcome.len());
     }
     let result = state.base.ss.ps.ps_ResultTupleSlot;

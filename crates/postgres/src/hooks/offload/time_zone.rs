@@ -18,6 +18,8 @@ use crate::pg::local::BackendLocal;
 const START_SECONDS: i64 = -5_364_662_400;
 /// 2150-01-01. By then only annual rules apply, and they have met every calendar.
 const END_SECONDS: i64 = 5_680_281_600;
+/// PostgreSQL's `TOKMAXLEN`.
+const MAX_ABBREVIATION_BYTES: usize = 10;
 
 /// PostgreSQL loads a zone once for each process, and never frees it.
 static HAS_EQUAL_RULES: BackendLocal<RefCell<BTreeMap<*mut pg_tz, bool>>> =
@@ -31,8 +33,12 @@ pub unsafe fn check_zone(zone: *mut pg_tz) -> Result<()> {
     Err(format!("query servers have other rules for the time zone {name:?}"))
 }
 
-/// A query server looks up only the arguments that contain a slash.
+/// A query server looks up only the arguments that contain a slash. It has the abbreviations of the set `Default`.
 pub unsafe fn check_zone_argument(name: &str) -> Result<()> {
+    let abbreviation_set = copy_text(pg_sys::GetConfigOption(c"timezone_abbreviations".as_ptr(), false, false));
+    if abbreviation_set != "Default" && name.len() <= MAX_ABBREVIATION_BYTES {
+        return Err(format!("timezone_abbreviations = '{abbreviation_set}' may define the time zone {name:?}"));
+    }
     if !name.contains('/') {
         return Ok(());
     }

@@ -7,12 +7,12 @@ use pg_query::protobuf::{GroupingSetKind, SelectStmt};
 use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Type, bail};
 
-use super::targets::Target;
+use super::targets::{Target, find_referenced_node};
 use crate::sql::expression::{find_extreme_function, resolve_unknown};
 use crate::sql::limits::check_count;
 use crate::sql::plan::{append_columns, build_index_table, build_single_row, create_column, define_column, join_plans};
-use crate::sql::scope::find_column;
-use crate::sql::syntax::{get_unqualified_name, list_row_fields};
+use crate::sql::scope::{Deferred, find_column};
+use crate::sql::syntax::{format_syntax, get_unqualified_name, list_row_fields};
 use crate::sql::value::{Value, build_case};
 use crate::sql::{Binder, Result};
 
@@ -94,6 +94,10 @@ impl Grouping {
         self.is_absent() || self.sets.iter().any(GroupingSet::is_empty)
     }
 
+    fn is_in_all_sets(&self, index: usize) -> bool {
+        self.sets.iter().all(|set| set.contains(&index))
+    }
+
     /// Returns the value at `index`, or NULL in the rows of the sets that lack it.
     fn mask_value(&self, index: usize) -> Value {
         let set_indexes: Vec<_> =
@@ -107,6 +111,30 @@ impl Grouping {
     }
 }
 
+/// The distinct keys of a GROUP BY clause.
+#[derive(Default)]
+struct GroupingKeys {
+    values: Vec<Value>,
+    /// The syntax of each of `values`, or `None` for a column.
+    syntaxes: Vec<Option<String>>,
+    /// Whether two expressions, such as `price` and `+price`, have one value here. PostgreSQL sets them to NULL separately.
+    has_merged_keys: bool,
+}
+
+impl GroupingKeys {
+    /// Returns the index of `value`, which is the result of `node`.
+    fn find_or_add_key(&mut self, value: Value, node: Option<&Node>) -> usize {
+        let syntax = node.filter(|node| !matches!(node.node, Some(NodeEnum::ColumnRef(_)))).map(format_syntax);
+        if let Some(index) = self.values.iter().position(|other| *other == value) {
+            self.has_merged_keys |= self.syntaxes[index] != syntax;
+            return index;
+        }
+        self.values.push(value);
+        self.syntaxes.push(syntax);
+        self.values.len() - 1
+    }
+}
+
 fn multiply_sets(left: &[GroupingSet], right: &[GroupingSet]) -> Result<Vec<GroupingSet>> {
     check_count(left.len() * right.len(), MAX_SET_COUNT, "grouping sets")?;
     Ok(left.iter().flat_map(|left| right.iter().map(move |right| left | right)).collect())
@@ -114,27 +142,21 @@ fn multiply_sets(left: &[GroupingSet], right: &[GroupingSet]) -> Result<Vec<Grou
 
 impl Binder<'_> {
     pub(super) fn bind_group_clause(&mut self, select: &SelectStmt, targets: &mut [Target]) -> Result<Grouping> {
-        let mut values = Vec::new();
+        let mut keys = GroupingKeys::default();
         let mut sets = Vec::from_iter((!select.group_clause.is_empty()).then(GroupingSet::new));
         for node in &select.group_clause {
-            sets = multiply_sets(&sets, &self.bind_grouping_sets(node, targets, &mut values)?)?;
+            sets = multiply_sets(&sets, &self.bind_grouping_sets(node, targets, &mut keys)?)?;
         }
         if select.group_distinct {
             sets.sort();
             sets.dedup();
         }
-        // The select list is matched with the keys after binding, when an implicit cast looks like an explicit one.
-        let count_keys = |expression: &Expr| values.iter().filter(|value| value.expression == *expression).count();
-        let is_ambiguous = |Value { expression, .. }: &Value| {
-            let definition = self.merged_definitions.get(expression).unwrap_or(expression);
-            let mut columns = definition.column_refs().into_iter().cloned().map(Expr::Column);
-            count_keys(expression) > 1 || columns.all(|column| column != *expression && count_keys(&column) > 0)
-        };
-        if sets.len() > 1 && values.iter().any(is_ambiguous) {
-            bail!(Unsupported, "grouping sets with a constant key, or with a key that is computed from the others");
-        }
+        let GroupingKeys { values, syntaxes, has_merged_keys } = keys;
         let mut grouping =
             Grouping { index_table: build_index_table(0..sets.len())?, values, sets, partition_keys: Vec::new() };
+        if grouping.has_several_sets() && (has_merged_keys || self.has_derived_key(&grouping, &syntaxes)?) {
+            bail!(Unsupported, "grouping sets with a constant key, or with a key that is computed from the others");
+        }
         for index in 0..grouping.values.len() {
             grouping.partition_keys.push(self.build_equality_key(&grouping.mask_value(index))?);
         }
@@ -142,33 +164,72 @@ impl Binder<'_> {
         Ok(grouping)
     }
 
+    /// Returns whether an expression that is not written as a key can have the value of one. The select list is matched with
+    /// the keys after binding, when an implicit cast looks like an explicit one, and `coalesce` like a CASE.
+    fn has_derived_key(&mut self, grouping: &Grouping, syntaxes: &[Option<String>]) -> Result<bool> {
+        let determined_values = self.list_determined_values(grouping);
+        let is_determined = |term: &Expr| determined_values.iter().any(|value| value.expression == *term);
+        let count_keys = |term: &Expr| grouping.values.iter().filter(|value| value.expression == *term).count();
+        for (index, Value { expression, .. }) in grouping.values.iter().enumerate() {
+            let (mut reads_key, mut reads_determined_column, mut reads_other_column) = (false, false, false);
+            self.merged_definitions.get(expression).unwrap_or(expression).apply(|term| {
+                if term != expression && count_keys(term) > 0 {
+                    reads_key = true;
+                    return Ok(TreeNodeRecursion::Jump);
+                } else if is_determined(term) && syntaxes[index].is_some() {
+                    reads_determined_column = true;
+                } else if matches!(term, Expr::Column(_)) {
+                    reads_other_column = true;
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })?;
+            let is_never_masked = reads_determined_column && !reads_key && grouping.is_in_all_sets(index);
+            if count_keys(expression) > 1 || !(reads_other_column || is_never_masked) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the columns of the tables whose primary key is in every set.
+    fn list_determined_values(&mut self, grouping: &Grouping) -> Vec<Value> {
+        let is_always_grouped = |column: &Value| {
+            grouping.values.iter().position(|value| value == column).is_some_and(|index| grouping.is_in_all_sets(index))
+        };
+        let ranges = self.get_scope().namespace.ranges.iter();
+        let determined_ranges =
+            ranges.filter(|range| !range.primary_key.is_empty() && range.primary_key.iter().all(is_always_grouped));
+        determined_ranges.flat_map(|range| &range.columns).map(|column| column.value.clone()).collect()
+    }
+
     fn bind_grouping_sets(
         &mut self,
         node: &Node,
         targets: &mut [Target],
-        values: &mut Vec<Value>,
+        keys: &mut GroupingKeys,
     ) -> Result<Vec<GroupingSet>> {
         let Some(NodeEnum::GroupingSet(clause)) = &node.node else {
             let mut set = GroupingSet::new();
             for node in list_row_fields(node) {
                 // Here an input column takes precedence over an output column of the same name.
                 let columns = &self.get_scope().namespace.columns;
-                let value = match get_unqualified_name(node).map_or(Ok(None), |name| find_column(columns, name))? {
-                    Some(value) => value.clone(),
-                    None => resolve_unknown(self.bind_target_reference(node, targets)?),
-                };
-                set.insert(values.iter().position(|other| *other == value).unwrap_or_else(|| {
-                    values.push(value);
-                    values.len() - 1
-                }));
-                check_count(values.len(), crate::sql::limits::MAX_LIST_LENGTH, "items in a clause")?;
+                let (value, source) =
+                    match get_unqualified_name(node).map_or(Ok(None), |name| find_column(columns, name))? {
+                        Some(value) => (value.clone(), None),
+                        None => (
+                            resolve_unknown(self.bind_target_reference(node, targets)?),
+                            find_referenced_node(node, targets),
+                        ),
+                    };
+                set.insert(keys.find_or_add_key(value, source));
+                check_count(keys.values.len(), crate::sql::limits::MAX_LIST_LENGTH, "items in a clause")?;
             }
             return Ok(vec![set]);
         };
         let mut sets =
             if clause.kind() == GroupingSetKind::GroupingSetSets { Vec::new() } else { vec![GroupingSet::new()] };
         for node in &clause.content {
-            let mut item = self.descend_level(|binder| binder.bind_grouping_sets(node, targets, values))?;
+            let mut item = self.descend_level(|binder| binder.bind_grouping_sets(node, targets, keys))?;
             match clause.kind() {
                 GroupingSetKind::GroupingSetRollup => item = multiply_sets(&sets[sets.len() - 1..], &item)?,
                 GroupingSetKind::GroupingSetCube => item = multiply_sets(&sets, &item)?,
@@ -250,18 +311,20 @@ impl Binder<'_> {
             }
             replacements.push((set_index, grouped_index));
         }
+        let key_columns: Vec<_> = grouping.values.iter().flat_map(|value| value.expression.column_refs()).collect();
+        let is_in_key = |deferred: &Deferred| key_columns.iter().any(|column| deferred.provides_column(column));
+        let has_subquery_key = self.get_scope().deferred.iter().any(is_in_key);
         self.require_columns(aggregation.keys.iter().chain(&aggregation.calls).map(|column| &column.1), None)?;
+        // A subquery has new columns at each binding, so a copy of the key would not be matched with it.
+        let is_subquery = |deferred: &Deferred| !matches!(deferred, Deferred::Window(_));
+        if grouping.has_several_sets() && has_subquery_key && self.get_scope().deferred.iter().any(is_subquery) {
+            bail!(
+                Unsupported,
+                "a subquery both in a key of grouping sets and after them; name the key by its position"
+            );
+        }
 
-        // A table's primary key determines its other columns.
-        let is_always_grouped = |column: &Value| {
-            let index = grouping.values.iter().position(|value| value == column);
-            index.is_some_and(|index| grouping.sets.iter().all(|set| set.contains(&index)))
-        };
-        let ranges = self.get_scope().namespace.ranges.iter();
-        let determined_ranges =
-            ranges.filter(|range| !range.primary_key.is_empty() && range.primary_key.iter().all(is_always_grouped));
-        let determined_values: Vec<_> =
-            determined_ranges.flat_map(|range| &range.columns).map(|column| column.value.clone()).collect();
+        let determined_values = self.list_determined_values(grouping);
         let mut deferred = std::mem::take(&mut self.get_scope().deferred);
         let mut replace_term = |term: Expr| {
             let replacement =

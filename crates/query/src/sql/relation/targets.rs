@@ -23,6 +23,15 @@ impl From<&NamedValue> for Target<'_> {
     }
 }
 
+/// Returns the expression of the target that `node` refers to by position or name, or else `node`. `None` is a column of `*`.
+pub fn find_referenced_node<'a>(node: &'a Node, targets: &[Target<'a>]) -> Option<&'a Node> {
+    let target = match get_integer(node) {
+        Some(position) => targets.get((position as usize).wrapping_sub(1)),
+        None => targets.iter().find(|target| Some(&*target.name) == get_unqualified_name(node)),
+    };
+    target.map_or(Some(node), |target| target.node)
+}
+
 impl Binder<'_> {
     pub(super) fn expand_targets<'a>(&mut self, nodes: &'a [Node]) -> Result<Vec<Target<'a>>> {
         let mut targets = Vec::new();
@@ -47,7 +56,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_target(&mut self, target: &mut Target) -> Result<NamedValue> {
-        if let Some(node) = target.node.take() {
+        if let (Some(node), None) = (target.node, &target.value) {
             let clause = self.parameter_types.set_clause(Clause::SelectList);
             target.value = Some(self.bind_expression(node)?);
             self.parameter_types.set_clause(clause);
