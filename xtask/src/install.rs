@@ -31,7 +31,7 @@ pub fn write_archive(shell: &Shell, final_prefix: &Path) -> Result<()> {
 /// PostgreSQL's binaries refer to their files by absolute paths, so they work only once moved to `final_prefix`.
 fn install_files(shell: &Shell, prefix: &Path, final_prefix: &Path) -> Result<()> {
     let build_directory = build_targets(shell, Profile::Release, &["--lib", "--bin", "waterline"])?;
-    tools::POSTGRES.install_at(shell, &prefix.join(POSTGRES_DIRECTORY), &final_prefix.join(POSTGRES_DIRECTORY))?;
+    tools::install_postgres_at(shell, &prefix.join(POSTGRES_DIRECTORY), &final_prefix.join(POSTGRES_DIRECTORY))?;
     // `install` unlinks the destination first, so running processes keep their old files.
     cmd!(shell, "install -D -s -t {prefix}/bin {build_directory}/waterline").run()?;
     cmd!(shell, "install -D -s -t {prefix}/lib/waterline {build_directory}/libwaterline.so").run()?;

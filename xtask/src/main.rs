@@ -150,7 +150,7 @@ fn main() -> Result<()> {
 }
 
 fn install_build_tools(shell: &Shell) -> Result<()> {
-    tools::POSTGRES.install(shell)?;
+    tools::install_postgres(shell)?;
     tools::CLANG.install(shell)
 }
 
