@@ -1,5 +1,5 @@
 //! The user-defined functions and operators of a search path. PostgreSQL prefers one to a built-in of the same name
-//! if it matches the argument types better, even when `pg_catalog` comes first.
+//! if it matches the argument types better, even when `pg_catalog` comes first. A user-defined cast applies on any path.
 
 use std::collections::HashMap;
 
@@ -7,7 +7,7 @@ use waterline_columnar::postgres_catalog::{CatalogRow, NAME_OFFSET};
 use waterline_scalar::{Type, find_function};
 use waterline_types::Result;
 
-// Offsets in rows of `pg_proc`, `pg_operator` and `pg_type`.
+// Offsets in rows of `pg_proc`, `pg_operator`, `pg_type` and `pg_cast`.
 const PROVARIADIC: usize = 88;
 const PRONARGS: usize = 104;
 const PRONARGDEFAULTS: usize = 106;
@@ -16,6 +16,13 @@ const OPRLEFT: usize = 80;
 const OPRRIGHT: usize = 84;
 const TYPTYPE: usize = 79;
 const TYPBASETYPE: usize = 132;
+const CASTSOURCE: usize = 4;
+const CASTTARGET: usize = 8;
+const CASTCONTEXT: usize = 16;
+const CASTMETHOD: usize = 17;
+
+/// The type of a parameter that accepts every enum.
+const ANY_ENUM: Type = Type::Enum(3500);
 
 /// The rows of the user-defined types, by OID.
 pub type TypeRows = HashMap<u32, CatalogRow>;
@@ -40,12 +47,16 @@ impl Overload {
         })
     }
 
-    fn accepts_arguments(&self, argument_types: &[Type]) -> bool {
+    fn accepts_arguments(&self, argument_types: &[Type], has_user_cast: impl Fn(Type, Type) -> bool) -> bool {
         let variadic_type = self.parameter_types.last().filter(|_| self.is_variadic);
         argument_types.len() + self.default_count >= self.parameter_types.len()
             && argument_types.iter().enumerate().all(|(index, argument)| {
                 let parameter = self.parameter_types.get(index).or(variadic_type);
-                parameter.is_some_and(|&parameter| parameter == Type::Unknown || argument.has_implicit_cast(parameter))
+                parameter.is_some_and(|&parameter| match parameter {
+                    Type::Unknown => true,
+                    ANY_ENUM => matches!(argument, Type::Enum(_) | Type::Unknown),
+                    _ => argument.has_implicit_cast(parameter) || has_user_cast(*argument, parameter),
+                })
             })
     }
 }
@@ -75,6 +86,7 @@ fn resolve_parameter_type(oid: u32, types: &TypeRows) -> Option<Type> {
         3802 => Type::Jsonb,
         // `anyelement`, `anynonarray`, `anycompatible` and `anycompatiblenonarray`.
         2283 | 2776 | 5077 | 5079 => Type::Unknown,
+        3500 => ANY_ENUM,
         _ => match types.get(&oid)?.get_u8(TYPTYPE).ok()? {
             b'd' => resolve_parameter_type(types[&oid].get_u32(TYPBASETYPE).ok()?, types)?,
             b'e' => Type::Enum(oid),
@@ -83,10 +95,58 @@ fn resolve_parameter_type(oid: u32, types: &TypeRows) -> Option<Type> {
     })
 }
 
+/// Returns `None` for a domain, whose casts PostgreSQL ignores.
+fn resolve_cast_type(oid: u32, types: &TypeRows) -> Option<Type> {
+    match types.get(&oid) {
+        Some(row) if matches!(row.get_u8(TYPTYPE), Ok(b'd')) => None,
+        Some(row) if matches!(row.get_name(NAME_OFFSET), Ok("citext")) => Some(Type::Citext),
+        _ => Some(resolve_parameter_type(oid, types).unwrap_or(Type::Opaque(oid))),
+    }
+}
+
+struct Cast {
+    source: Type,
+    target: Type,
+    is_implicit: bool,
+    /// Whether the cast calls the output and input functions, as PostgreSQL does without it.
+    uses_text: bool,
+}
+
 #[derive(Default)]
-pub struct Overloads(HashMap<String, Vec<Overload>>);
+pub struct Overloads {
+    by_name: HashMap<String, Vec<Overload>>,
+    casts: Vec<Cast>,
+}
 
 impl Overloads {
+    pub fn add_cast(&mut self, row: &CatalogRow, types: &TypeRows) -> Result<()> {
+        use Type::*;
+        let [source, target] =
+            [row.get_u32(CASTSOURCE)?, row.get_u32(CASTTARGET)?].map(|oid| resolve_cast_type(oid, types));
+        match source.zip(target) {
+            // The query server implements the casts of the extension `citext`.
+            None | Some((Citext, Text | Varchar | Char) | (Text | Varchar | Char | Bool | Opaque(869), Citext)) => {}
+            Some((source, target)) => {
+                let (is_implicit, uses_text) = (row.get_u8(CASTCONTEXT)? == b'i', row.get_u8(CASTMETHOD)? == b'i');
+                self.casts.push(Cast { source, target, is_implicit, uses_text });
+            }
+        }
+        Ok(())
+    }
+
+    fn find_cast(&self, source: Type, target: Type) -> Option<&Cast> {
+        self.casts.iter().find(|cast| cast.source == source.erase_bounds() && cast.target == target.erase_bounds())
+    }
+
+    /// Returns whether a user-defined cast replaces the conversion from `source` to `target`.
+    pub fn has_custom_cast(&self, source: Type, target: Type) -> bool {
+        self.find_cast(source, target).is_some_and(|cast| !cast.uses_text)
+    }
+
+    pub fn has_implicit_cast(&self, source: Type, target: Type) -> bool {
+        self.find_cast(source, target).is_some_and(|cast| cast.is_implicit)
+    }
+
     pub fn add_function(&mut self, row: &CatalogRow, types: &TypeRows) -> Result<()> {
         let offsets = (PROARGTYPES_VALUES..).step_by(size_of::<u32>()).take(row.get_u16(PRONARGS)?.into());
         let mut type_oids = offsets.map(|offset| row.get_u32(offset)).collect::<Result<Vec<_>>>()?;
@@ -106,18 +166,25 @@ impl Overloads {
     }
 
     fn add_overload(&mut self, row: &CatalogRow, overload: Option<Overload>) -> Result<()> {
-        self.0.entry(row.get_name(NAME_OFFSET)?.to_owned()).or_default().extend(overload);
+        self.by_name.entry(row.get_name(NAME_OFFSET)?.to_owned()).or_default().extend(overload);
         Ok(())
     }
 
-    /// Returns whether PostgreSQL may resolve this call to a user-defined function or operator.
+    /// Returns whether PostgreSQL may resolve this call to a user-defined function or operator, or by a user-defined cast.
     pub fn may_override_builtin(&self, name: &str, argument_types: impl Iterator<Item = Type>) -> bool {
-        let Some(overloads) = self.0.get(name) else { return false };
         let argument_types: Vec<_> = argument_types.map(Type::erase_bounds).collect();
-        overloads.iter().any(|overload| {
-            overload.accepts_arguments(&argument_types)
+        // A built-in that needs a cast to another category loses to the one that the query server resolves.
+        let adds_candidates = |cast: &Cast| {
+            cast.is_implicit
+                && argument_types.contains(&cast.source)
+                && cast.source.get_category() == cast.target.get_category()
+        };
+        let is_candidate = |overload: &Overload| {
+            overload.accepts_arguments(&argument_types, |source, target| self.has_implicit_cast(source, target))
                 && (overload.has_domain_parameter || !has_exact_builtin(name, &argument_types))
-        })
+        };
+        self.by_name.get(name).is_some_and(|overloads| overloads.iter().any(is_candidate))
+            || (self.casts.iter().any(adds_candidates) && !has_exact_builtin(name, &argument_types))
     }
 }
 

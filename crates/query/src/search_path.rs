@@ -13,6 +13,7 @@ use crate::sql::resolve_type_name;
 
 const PG_TYPE: u32 = 1247;
 const PG_PROC: u32 = 1255;
+const PG_CAST: u32 = 2605;
 const PG_OPERATOR: u32 = 2617;
 /// Of the schema's OID in a row of `pg_class`, `pg_type`, `pg_proc` or `pg_operator`.
 const NAMESPACE_OFFSET: usize = 68;
@@ -47,8 +48,13 @@ impl SearchPath {
             result => result?.0,
         };
         let scan_rows = |catalog_oid| scan_catalog(rows, database_oid, catalog_oid);
-        let (namespaces, types, functions, operators) =
-            try_join!(scan_rows(PG_NAMESPACE), scan_rows(PG_TYPE), scan_rows(PG_PROC), scan_rows(PG_OPERATOR))?;
+        let (namespaces, types, functions, operators, casts) = try_join!(
+            scan_rows(PG_NAMESPACE),
+            scan_rows(PG_TYPE),
+            scan_rows(PG_PROC),
+            scan_rows(PG_OPERATOR),
+            scan_rows(PG_CAST)
+        )?;
         let types = types.into_iter().map(|row| Ok((row.get_u32(0)?, row))).collect::<Result<TypeRows>>()?;
         let mut schema_names = HashMap::from([(PUBLIC_NAMESPACE_OID, "public")]);
         for row in &namespaces {
@@ -67,6 +73,7 @@ impl SearchPath {
         for row in operators.iter().filter(|row| get_schema_index(row).is_some()) {
             path.overloads.add_operator(row, &types)?;
         }
+        casts.iter().try_for_each(|row| path.overloads.add_cast(row, &types))?;
         let mut ordered_types = Vec::from_iter(&types);
         ordered_types.sort_by_cached_key(|(_, row)| get_schema_index(row));
         for (&oid, row) in ordered_types {

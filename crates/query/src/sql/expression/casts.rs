@@ -69,6 +69,7 @@ impl Binder<'_> {
             _ => ***stored_name == name,
         });
         let target = resolve_type_name(&name).or_else(|error| stored_type.map(|entry| *entry.0).ok_or(error))?;
+        self.refuse_custom_cast(value.sql_type, target)?;
         let modifiers: Vec<_> = type_name.typmods.iter().map(|node| get_integer(node).unwrap_or(i32::MIN)).collect();
         match (target, &modifiers[..]) {
             (_, []) => self.cast_value(value, target),
@@ -102,6 +103,14 @@ impl Binder<'_> {
             }
             _ => bail!(Unsupported, "this modifier of the type {target}"),
         }
+    }
+
+    pub(super) fn refuse_custom_cast(&self, source: Type, target: Type) -> Result<()> {
+        if self.catalog.settings.search_path.overloads.has_custom_cast(source, target) {
+            let (source, target) = (self.describe_type(source), self.describe_type(target));
+            bail!(Unsupported, "the user-defined cast from {source} to {target}");
+        }
+        Ok(())
     }
 
     /// Applies an implicit cast.
@@ -202,6 +211,10 @@ impl Binder<'_> {
         let Some(common_type) = Self::find_common_type(&values) else {
             bail!(Unsupported, "{construct} of the types ({})", self.describe_types(&values));
         };
+        let overloads = &self.catalog.settings.search_path.overloads;
+        if values.iter().any(|value| overloads.has_implicit_cast(common_type, value.sql_type)) {
+            bail!(Unsupported, "{construct} of the types ({}) with a user-defined cast", self.describe_types(&values));
+        }
         let values =
             values.into_iter().map(|value| self.coerce_value(value, common_type)).collect::<Result<Vec<_>>>()?;
         if !common_type.is_numeric() {

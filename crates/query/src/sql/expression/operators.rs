@@ -78,6 +78,8 @@ impl Binder<'_> {
         {
             bail!(Unsupported, "||({})", self.describe_types(&[left, right]));
         }
+        // PostgreSQL casts an operand of another type to text.
+        [&left, &right].into_iter().try_for_each(|operand| self.refuse_custom_cast(operand.sql_type, Type::Text))?;
         call_exact("||", [self.cast_value(left, Type::Text)?, self.cast_value(right, Type::Text)?])
     }
 
