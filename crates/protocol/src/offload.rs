@@ -12,7 +12,7 @@ use waterline_types::{Lsn, TableId};
 
 /// A change of the request or of the row encoding needs another name.
 pub const RUN_ACTION: &str = "run-offloaded-statement";
-/// Succeeds if the query server reaches the log and the object store.
+/// Succeeds if the query server reaches the log, the object store and a page server of every shard.
 pub const PROBE_ACTION: &str = "probe";
 /// In the SQL of a request, the tables of this schema are named by their ids.
 pub const TABLE_ID_SCHEMA: &str = "storage";

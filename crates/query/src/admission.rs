@@ -21,6 +21,7 @@ const MAX_SHORT_ROW_COUNT: f64 = 500_000.0;
 const ADMITTED_POOL_DIVISOR: usize = 2;
 /// A short statement that has returned no row after this time becomes a long one.
 const SHORT_STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PAUSED_STATEMENT_COUNT: usize = 2 * SHARE_COUNT;
 const MAX_REMEMBERED_STATEMENT_COUNT: usize = 4096;
 
 struct Queue {
@@ -31,8 +32,8 @@ struct Queue {
 }
 
 impl Queue {
-    fn new(runtime: Handle) -> Self {
-        Self { shares: Semaphore::new(SHARE_COUNT), running_count: AtomicUsize::new(0), runtime }
+    fn new(share_count: usize, runtime: Handle) -> Self {
+        Self { shares: Semaphore::new(share_count), running_count: AtomicUsize::new(0), runtime }
     }
 
     fn count_start<'a>(&'a self, shares: SemaphorePermit<'a>, is_short: bool) -> Permit<'a> {
@@ -67,6 +68,8 @@ impl Drop for Permit<'_> {
 pub struct Admission {
     short_queue: Queue,
     long_queue: Queue,
+    /// The short statements whose clients have stopped fetching at some time. They keep their buffers.
+    paused_queue: Queue,
     share_bytes: f64,
     /// The hashes of the statements whose last run was short, whatever their estimates.
     short_statements: Cache<u64, ()>,
@@ -76,8 +79,9 @@ impl Admission {
     pub fn new(pool_bytes: usize, short_runtime: Handle, long_runtime: Handle) -> Self {
         let share_bytes = (pool_bytes / ADMITTED_POOL_DIVISOR / SHARE_COUNT) as f64;
         Self {
-            short_queue: Queue::new(short_runtime),
-            long_queue: Queue::new(long_runtime),
+            short_queue: Queue::new(SHARE_COUNT, short_runtime.clone()),
+            long_queue: Queue::new(SHARE_COUNT, long_runtime),
+            paused_queue: Queue::new(MAX_PAUSED_STATEMENT_COUNT, short_runtime),
             share_bytes,
             short_statements: Cache::new(MAX_REMEMBERED_STATEMENT_COUNT),
         }
@@ -105,6 +109,24 @@ impl Admission {
             *permit = self.long_queue.count_start(self.long_queue.shares.try_acquire().ok()?, false);
         }
         Some(work.await)
+    }
+
+    /// Runs `send`, which waits for the client. After [`SHORT_STATEMENT_TIMEOUT`], a short `permit` is replaced by one of the
+    /// paused statements, as soon as one is free.
+    pub async fn wait_for_client<'a, T>(&'a self, permit: &mut Permit<'a>, send: impl Future<Output = T>) -> T {
+        let mut send = std::pin::pin!(send);
+        if permit.is_short {
+            let acquire_share = async {
+                tokio::time::sleep(SHORT_STATEMENT_TIMEOUT).await;
+                self.paused_queue.shares.acquire().await.expect("the semaphore stays open")
+            };
+            tokio::select! {
+                biased;
+                result = &mut send => return result,
+                share = acquire_share => *permit = self.paused_queue.count_start(share, false),
+            }
+        }
+        send.await
     }
 
     pub fn record_run(&self, statement_hash: u64, reads_only_cache: bool, duration: Duration) {

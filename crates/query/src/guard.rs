@@ -156,15 +156,17 @@ impl Slicer {
     }
 }
 
+/// Copies `array` out of the buffers that it shares with others, unless the copy would be larger.
+pub fn compact_array(array: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match array.data_type() {
+        _ if count_string_bytes(array) > array.get_buffer_memory_size() => array.clone(),
+        DataType::Utf8View => Arc::new(array.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
+        _ => take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?,
+    })
+}
+
 pub fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
-    let compact_array = |array: &ArrayRef| -> Result<ArrayRef> {
-        Ok(match array.data_type() {
-            _ if count_string_bytes(array) > array.get_buffer_memory_size() => array.clone(),
-            DataType::Utf8View => Arc::new(array.as_string_view().gc()),
-            DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
-            _ => take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?,
-        })
-    };
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(
         batch.schema(),

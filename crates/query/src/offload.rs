@@ -21,9 +21,11 @@ use crate::sql::results::ResultFormat;
 use crate::statement::Statement;
 use crate::status::{convert_to_status, wrap_error};
 
-/// A server that cannot reach the log or the object store reports that, so that the statement runs elsewhere.
+/// A server that cannot reach the log, the object store or the page servers reports that, so that the statement runs elsewhere.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Other statements, or clients that leave their results unread, can hold a queue for any time.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// From 1970-01-01 to 2000-01-01, where PostgreSQL's dates and timestamps start.
 const EPOCH_DAYS: i32 = 10_957;
 const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
@@ -43,21 +45,31 @@ pub async fn run_statement(
         strategy: Strategy::InMemory,
         offload: Some(Arc::new(request)),
     };
-    let result = tokio::select! {
-        result = engine.execute_statement(scope, statement) => result,
-        error = wait_for_outage(engine) => Err(error),
-    };
-    let batches = result.map_err(convert_to_status)?.batches;
+    let result =
+        run_until_outage(engine, engine.execute_statement(scope, statement)).await.map_err(convert_to_status)?;
+    let batches = futures::stream::try_unfold((engine.clone(), result.batches), |(engine, mut batches)| async move {
+        let batch = run_until_outage(&engine, batches.try_next()).await?;
+        Ok::<_, DataFusionError>(batch.map(|batch| (batch, (engine, batches))))
+    });
     Ok(batches.map(|batch| encode_rows(&batch?).map(arrow_flight::Result::new)).map_err(convert_to_status).boxed())
 }
 
 pub async fn check_health(engine: &Engine) -> Result<()> {
     let cause = match tokio::time::timeout(RESPONSE_TIMEOUT, engine.snapshots.probe_storage()).await {
-        Ok(Ok(())) => return Ok(()),
+        Ok(Ok(())) => return engine.snapshots.client.check_page_servers(RESPONSE_TIMEOUT).map_err(wrap_error),
         Ok(Err(cause)) => cause.to_string(),
         Err(_) => format!("no answer within {RESPONSE_TIMEOUT:?}"),
     };
     Err(wrap_error(error!(Unavailable, "cannot reach the log or the object store: {cause}")))
+}
+
+/// Runs `work`, and fails if the node meanwhile turns out to be unhealthy.
+async fn run_until_outage<T>(engine: &Engine, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        result = work => result,
+        error = wait_for_outage(engine) => Err(error),
+    }
 }
 
 async fn wait_for_outage(engine: &Engine) -> DataFusionError {
@@ -67,6 +79,22 @@ async fn wait_for_outage(engine: &Engine) -> DataFusionError {
             return error;
         }
     }
+}
+
+/// Waits for `admission`. A compute node's statement fails after `ADMISSION_TIMEOUT`, and then runs locally.
+pub async fn wait_for_admission<T>(scope: &QueryScope, admission: impl Future<Output = T>) -> Result<T> {
+    if scope.offload.is_none() {
+        return Ok(admission.await);
+    }
+    tokio::time::timeout(ADMISSION_TIMEOUT, admission)
+        .await
+        .map_err(|_| wrap_error(error!(LimitExceeded, "the statement was not admitted within {ADMISSION_TIMEOUT:?}")))
+}
+
+/// Returns the node's problem if it lacks page servers that other nodes reach.
+pub async fn describe_partition(engine: &Engine) -> Option<String> {
+    let error = engine.snapshots.client.check_page_servers(RESPONSE_TIMEOUT).err()?;
+    engine.snapshots.client.describe_broken_links().await.map(|_| format!("{error}, although other nodes reach them"))
 }
 
 pub async fn open_catalog(engine: &Engine, request: &Arc<OffloadRequest>) -> Result<Catalog> {

@@ -54,7 +54,7 @@ impl RowSource for Snapshot {
 }
 
 pub struct SnapshotSource {
-    client: Client,
+    pub client: Client,
     /// The tables at the schema position that was seen last.
     cached_tables: Mutex<(Lsn, Arc<Tables>)>,
 }

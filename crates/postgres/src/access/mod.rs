@@ -1,5 +1,6 @@
 //! Tables, indexes and sequences in storage, and the executor's access to them.
 
+pub mod column_statistics;
 pub mod ctid;
 pub mod executor;
 pub mod index;

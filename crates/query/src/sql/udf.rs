@@ -1,6 +1,5 @@
 //! Presents the functions and reducers of `waterline_scalar` to DataFusion.
 
-use std::collections::VecDeque;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
@@ -15,15 +14,13 @@ use datafusion::logical_expr::{
     ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::scalar::ScalarValue;
-use waterline_scalar::{Call, Function, Reducer, Type, create_reducer, sql_error};
+use waterline_scalar::{Call, Function, Reducer, Type, create_reducer};
 
+use super::sliding_frame::{FloatFrame, SlidingFrame};
 use crate::status::wrap_error;
 
 /// The binder has checked the types.
 static SIGNATURE: LazyLock<Signature> = LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
-
-/// A sum of floats is computed anew for each frame, as in PostgreSQL.
-const MAX_FLOAT_FRAME_ROW_COUNT: usize = 1000;
 
 #[derive(Debug)]
 struct ScalarFunction {
@@ -128,14 +125,14 @@ impl Reduction {
         create_reducer(name, value_type).map(|_| Arc::new(Self { name, value_type }.into()))
     }
 
-    fn create_state(self) -> ReducerState {
+    pub(super) fn create_state(self) -> ReducerState {
         ReducerState {
             reducer: create_reducer(self.name, self.value_type).expect("it was created before"),
             group_count: 0,
         }
     }
 
-    fn reduce_arrays<'a>(self, arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Result<ArrayRef> {
+    pub(super) fn reduce_arrays<'a>(self, arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Result<ArrayRef> {
         let mut state = self.create_state();
         arrays.into_iter().try_for_each(|array| state.add_to_only_group(array))?;
         state.get_only_result()
@@ -174,27 +171,21 @@ impl AggregateUDFImpl for Reduction {
 
     fn create_sliding_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         let is_associative = self.name != "sum" || !self.value_type.is_float();
-        let newer_state = is_associative.then(|| self.create_state());
-        Ok(Box::new(SlidingFrame {
-            reduction: *self,
-            older_results: Vec::new(),
-            newer_values: VecDeque::new(),
-            newer_state,
-        }))
+        Ok(if is_associative { Box::new(SlidingFrame::new(*self)) } else { Box::new(FloatFrame::new(*self)) })
     }
 }
 
-struct ReducerState {
+pub(super) struct ReducerState {
     reducer: Box<dyn Reducer>,
     group_count: usize,
 }
 
 impl ReducerState {
-    fn add_to_only_group(&mut self, values: &ArrayRef) -> Result<()> {
+    pub(super) fn add_to_only_group(&mut self, values: &ArrayRef) -> Result<()> {
         self.reducer.add_values(values, &vec![0; values.len()], 1).map_err(wrap_error)
     }
 
-    fn get_only_result(&self) -> Result<ArrayRef> {
+    pub(super) fn get_only_result(&self) -> Result<ArrayRef> {
         self.reducer.get_results(1).map_err(wrap_error)
     }
 }
@@ -264,73 +255,5 @@ impl GroupsAccumulator for ReducerState {
 
     fn size(&self) -> usize {
         self.reducer.count_bytes()
-    }
-}
-
-/// A queue of two stacks, which needs no inverse operation: NaN and the display scale cannot be subtracted.
-#[derive(Debug)]
-struct SlidingFrame {
-    reduction: Reduction,
-    /// For each older value, oldest last, the result over it and the older values that follow it.
-    older_results: Vec<ArrayRef>,
-    newer_values: VecDeque<ArrayRef>,
-    /// The result over `newer_values`. `None` if the order of operations matters; there are then no older values.
-    newer_state: Option<ReducerState>,
-}
-
-impl Accumulator for SlidingFrame {
-    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.newer_values.extend((0..values[0].len()).map(|index| values[0].slice(index, 1)));
-        self.newer_state.as_mut().map_or(Ok(()), |state| state.add_to_only_group(&values[0]))
-    }
-
-    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let Some(newer_state) = &mut self.newer_state else {
-            self.newer_values.drain(..values[0].len());
-            return Ok(());
-        };
-        for _ in 0..values[0].len() {
-            if self.older_results.is_empty() {
-                for value in self.newer_values.drain(..).rev() {
-                    self.older_results
-                        .push(self.reduction.reduce_arrays([&value].into_iter().chain(self.older_results.last()))?);
-                }
-                *newer_state = self.reduction.create_state();
-            }
-            self.older_results.pop();
-        }
-        Ok(())
-    }
-
-    fn supports_retract_batch(&self) -> bool {
-        true
-    }
-
-    fn evaluate(&mut self) -> Result<ScalarValue> {
-        let result = match &self.newer_state {
-            Some(state) => {
-                self.reduction.reduce_arrays(self.older_results.last().into_iter().chain([&state.get_only_result()?]))
-            }
-            None if self.newer_values.len() <= MAX_FLOAT_FRAME_ROW_COUNT => {
-                self.reduction.reduce_arrays(&self.newer_values)
-            }
-            None => Err(wrap_error(sql_error!(
-                LimitExceeded,
-                "a moving sum has more than {MAX_FLOAT_FRAME_ROW_COUNT} floats in its frame; cast them to numeric"
-            ))),
-        };
-        ScalarValue::try_from_array(&result?, 0)
-    }
-
-    fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        unreachable!("a window function has no partial state")
-    }
-
-    fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {
-        unreachable!("a window function has no partial state")
-    }
-
-    fn size(&self) -> usize {
-        (self.older_results.len() + self.newer_values.len()) * size_of::<ArrayRef>()
     }
 }

@@ -3,6 +3,7 @@
 use pgrx::pg_sys::{self, Bitmapset, Expr, NodeTag, Plan, PlannedStmt, Query};
 
 use super::Result;
+use super::correlation::has_quadratic_subquery;
 use super::query::get_range_entry;
 use crate::access::relation;
 use crate::pg::ffi;
@@ -32,15 +33,18 @@ impl ReadEstimate {
         estimate
     }
 
-    pub unsafe fn check_gain(&self, query: &Query, plan: &Plan) -> Result<()> {
+    pub unsafe fn check_gain(&self, query: *mut Query, plan: &Plan) -> Result<()> {
         // Such a plan is bound by the client, and would lose its fast start.
-        let is_streaming = !query.hasAggs && plan.startup_cost * 2.0 < plan.total_cost;
+        let is_streaming = !(*query).hasAggs && plan.startup_cost * 2.0 < plan.total_cost;
         if is_streaming && plan.plan_rows > self.local_row_count * MAX_STREAMED_SHARE {
             Err("the query returns a large share of the rows that it reads".to_owned())
         } else if self.remote_row_count > self.local_row_count * SCANNED_ROWS_PER_LOOKUP {
             Err("indexes select a small share of the rows that a query server would scan".to_owned())
         } else if !pg_sys::bms_is_subset(self.range_parameters, self.constant_parameters) {
             Err("an index serves a join without an equality, for which a query server compares all pairs of rows"
+                .to_owned())
+        } else if has_quadratic_subquery(query) {
+            Err("a subquery has a condition other than an equality, for which a query server compares many pairs of rows"
                 .to_owned())
         } else {
             Ok(())

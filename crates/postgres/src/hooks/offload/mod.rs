@@ -9,6 +9,7 @@
 //! the former is possible. No error of a query server reaches the client: the local plan then runs, and raises its own.
 
 mod allowlist;
+mod correlation;
 mod estimate;
 mod expression;
 mod keys;
@@ -75,7 +76,7 @@ pub unsafe fn plan_query(query: *mut Query, plan_locally: impl FnOnce() -> *mut 
         && let estimate = ReadEstimate::from_statement(&*statement)
         && estimate.local_row_count >= min_row_count
     {
-        let result = if min_row_count > 0.0 { estimate.check_gain(&*query, &*(*statement).planTree) } else { Ok(()) };
+        let result = if min_row_count > 0.0 { estimate.check_gain(query, &*(*statement).planTree) } else { Ok(()) };
         refusal = result.and_then(|()| scan::add_custom_scan(&mut *statement, query)).err();
     }
     LAST_REFUSAL.replace(refusal.map(|reason| (statement, reason)));

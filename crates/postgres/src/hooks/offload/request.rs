@@ -1,8 +1,10 @@
 //! Decides whether one execution may use a query server, and fetches its result.
 
 use std::ffi::CString;
+use std::panic::AssertUnwindSafe;
 
 use pgrx::pg_sys::{self, Datum, Oid, Relation, TupleTableSlot};
+use pgrx::{PgSqlErrorCode, PgTryBuilder};
 use waterline_ipc::block_on;
 use waterline_protocol::offload::{OffloadReply, OffloadRequest, PlannedTable, take_value};
 use waterline_types::{Lsn, TableId};
@@ -105,6 +107,25 @@ pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) ->
     })
 }
 
+/// The local plan may need no temporary file. PostgreSQL raises this error before it writes, and holds no lock then.
+unsafe fn catch_temp_file_limit(store_rows: impl FnOnce()) -> Result<()> {
+    let _switch = ffi::ContextSwitch::new(pg_sys::CurrentMemoryContext);
+    PgTryBuilder::new(AssertUnwindSafe(|| {
+        store_rows();
+        Ok(())
+    }))
+    .catch_when(PgSqlErrorCode::ERRCODE_CONFIGURATION_LIMIT_EXCEEDED, |_| {
+        Err("the result exceeds temp_file_limit".to_owned())
+    })
+    .execute()
+}
+
+/// Deletes the rows of a statement that has failed. Closing their file flushes one buffer, which may exceed `temp_file_limit`.
+pub unsafe fn discard_rows(store: *mut pg_sys::Tuplestorestate) {
+    let limit = (&raw mut pg_sys::temp_file_limit).replace(-1);
+    PgTryBuilder::new(|| pg_sys::tuplestore_end(store)).finally(|| pg_sys::temp_file_limit = limit).execute();
+}
+
 /// Appends the result of `request` to `store`, by way of `slot`. Returns the name of the query server.
 pub unsafe fn fetch_rows(
     request: OffloadRequest,
@@ -121,7 +142,7 @@ pub unsafe fn fetch_rows(
             OffloadReply::Failed(message) if pg_sys::superuser() => return Err(message.replace('\0', "")),
             OffloadReply::Failed(_) => return Err("the query server failed; a superuser sees its message".to_owned()),
         };
-        ffi::with_temporary_context(|| {
+        let store_rows = || {
             while !rows.is_empty() {
                 for (index, decoder) in decoders.iter_mut().enumerate() {
                     let bytes = take_value(&mut rows).expect("a reply has whole rows");
@@ -134,7 +155,8 @@ pub unsafe fn fetch_rows(
                     (*slot).tts_isnull,
                 );
             }
-        });
+        };
+        ffi::with_temporary_context(|| catch_temp_file_limit(store_rows))?;
         pgrx::check_for_interrupts!();
         reply = transaction::with(|transaction| block_on(transaction.continue_offload()));
     }

@@ -117,7 +117,7 @@ impl ScanState {
         self.remote_slot = pg_sys::ExecInitExtraTupleSlot(executor, descriptor, &raw const pg_sys::TTSOpsMinimalTuple);
         let rows = pg_sys::tuplestore_begin_heap(self.needs_random_access, false, pg_sys::work_mem);
         let node_name =
-            request::fetch_rows(request, self.remote_slot, rows).inspect_err(|_| pg_sys::tuplestore_end(rows))?;
+            request::fetch_rows(request, self.remote_slot, rows).inspect_err(|_| request::discard_rows(rows))?;
         self.remote_rows = rows;
         Ok(node_name)
     }

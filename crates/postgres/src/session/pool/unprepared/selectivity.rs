@@ -3,12 +3,12 @@
 //! PostgreSQL compares average costs, so a rare value can get a plan that is far too slow. The sender of an unprepared statement
 //! has not accepted that risk, so this is an allowlist of the conditions that may have a parameter.
 
-use pgrx::pg_sys::{self, Node, NodeTag, Oid, PlannedStmt};
+use pgrx::pg_sys::{self, Node, NodeTag, PlannedStmt};
 
 use super::trees::{PlanNode, visit_nodes};
+use crate::access::column_statistics::ColumnStatistics;
 use crate::access::relation;
 use crate::pg::ffi;
-use crate::transaction::catalog::get_form;
 
 /// A column is not skewed if its most common value has at most this many rows,
 const MAX_COMMON_ROW_COUNT: f32 = 100.0;
@@ -69,21 +69,11 @@ unsafe fn find_equality_column(condition: *mut Node) -> Option<i16> {
 }
 
 unsafe fn is_skewed(table: pg_sys::Relation, column_number: i16) -> bool {
-    let cache = pg_sys::SysCacheIdentifier::STATRELATTINH as i32;
-    let tuple = pg_sys::SearchSysCache3(cache, (*table).rd_id.into(), column_number.into(), false.into());
-    if tuple.is_null() {
+    let Some(ColumnStatistics { row_count, distinct_count, max_frequency: fraction }) =
+        ColumnStatistics::fetch_for_column(table, column_number)
+    else {
         return false;
-    }
-    let (mut slot, mut fraction) = (pg_sys::AttStatsSlot::default(), 0.0);
-    let (kind, flags) = (pg_sys::STATISTIC_KIND_MCV as i32, pg_sys::ATTSTATSSLOT_NUMBERS as i32);
-    if pg_sys::get_attstatsslot(&mut slot, tuple, kind, Oid::INVALID, flags) {
-        fraction = *slot.numbers;
-        pg_sys::free_attstatsslot(&mut slot);
-    }
-    let (row_count, distinct) =
-        ((*(*table).rd_rel).reltuples, get_form::<pg_sys::FormData_pg_statistic>(tuple).stadistinct);
-    pg_sys::ReleaseSysCache(tuple);
-    let distinct_count = if distinct < 0.0 { -distinct * row_count } else { distinct };
+    };
     fraction * row_count > MAX_COMMON_ROW_COUNT
         && (fraction > MAX_COMMON_FRACTION || fraction * distinct_count > MAX_SKEW_FACTOR)
 }

@@ -1,0 +1,91 @@
+//! Finds the subqueries for which a query server would compare too many pairs of rows.
+//!
+//! A query server evaluates a condition other than an equality for every pair of an outer and an inner row with equal keys.
+//! PostgreSQL stops at an outer row's first match, or finds it in an index.
+
+use std::ffi::c_void;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Node, NodeTag, Query, RTEKind, RangeTblEntry, SubLink, SubLinkType};
+
+use super::query::get_range_entry;
+use crate::access::column_statistics::ColumnStatistics;
+use crate::access::relation;
+use crate::pg::ffi;
+
+/// The most inner rows that a query server may compare with one outer row.
+const MAX_CANDIDATE_COUNT: f32 = 200.0;
+
+pub unsafe fn has_quadratic_subquery(query: *mut Query) -> bool {
+    find_quadratic_subquery(query.cast(), std::ptr::null_mut())
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn find_quadratic_subquery(node: *mut Node, context: *mut c_void) -> bool {
+    match node.as_ref().map(|node| node.type_) {
+        None => false,
+        Some(NodeTag::T_Query) => pg_sys::query_tree_walker(node.cast(), Some(find_quadratic_subquery), context, 0),
+        Some(NodeTag::T_SubLink) if is_quadratic(&*node.cast()) => true,
+        Some(_) => pg_sys::expression_tree_walker(node, Some(find_quadratic_subquery), context),
+    }
+}
+
+unsafe fn is_quadratic(link: &SubLink) -> bool {
+    let query = &*link.subselect.cast::<Query>();
+    let mut pending_conditions = vec![query.jointree.as_ref().map_or(std::ptr::null_mut(), |tree| tree.quals)];
+    let mut has_pairwise_condition = match link.subLinkType {
+        SubLinkType::ANY_SUBLINK => get_join_estimator(link.testexpr) != Some(pg_sys::F_EQJOINSEL),
+        SubLinkType::ALL_SUBLINK => get_join_estimator(link.testexpr) != Some(pg_sys::F_NEQJOINSEL),
+        _ => false,
+    };
+    let mut candidate_count = match ffi::iter_pointers::<RangeTblEntry>(query.rtable).collect::<Vec<_>>()[..] {
+        [entry] if (*entry).rtekind == RTEKind::RTE_RELATION => {
+            Some((*relation::open_relation((*entry).relid).rd_rel).reltuples).filter(|&count| count >= 0.0)
+        }
+        _ => None,
+    }
+    .unwrap_or(f32::INFINITY);
+    while let Some(condition) = pending_conditions.pop() {
+        if !pg_sys::contain_vars_of_level(condition, 0) || !pg_sys::contain_vars_of_level(condition, 1) {
+            continue;
+        } else if (*condition).type_ == NodeTag::T_BoolExpr
+            && let operation = &*condition.cast::<pg_sys::BoolExpr>()
+            && operation.boolop == pg_sys::BoolExprType::AND_EXPR
+        {
+            pending_conditions.extend(ffi::iter_pointers::<Node>(operation.args));
+        } else if let Some(key) = find_inner_key(condition) {
+            candidate_count = candidate_count.min(estimate_max_group_size(query, key).unwrap_or(f32::INFINITY));
+        } else {
+            has_pairwise_condition = true;
+        }
+    }
+    has_pairwise_condition && candidate_count > MAX_CANDIDATE_COUNT
+}
+
+unsafe fn get_join_estimator(condition: *mut Node) -> Option<u32> {
+    ((*condition).type_ == NodeTag::T_OpExpr)
+        .then(|| pg_sys::get_oprjoin((*condition.cast::<pg_sys::OpExpr>()).opno).to_u32())
+}
+
+/// Returns the inner operand if `condition` is an equality between the subquery's row and the outer row.
+unsafe fn find_inner_key(condition: *mut Node) -> Option<*mut Node> {
+    get_join_estimator(condition).filter(|&estimator| estimator == pg_sys::F_EQJOINSEL)?;
+    let operands: Vec<_> = ffi::iter_pointers::<Node>((*condition.cast::<pg_sys::OpExpr>()).args).collect();
+    let [left, right] = operands.try_into().ok()?;
+    let is_separated = |&(inner, outer): &(*mut Node, *mut Node)| {
+        !pg_sys::contain_vars_of_level(inner, 1) && !pg_sys::contain_vars_of_level(outer, 0)
+    };
+    [(left, right), (right, left)].into_iter().find(is_separated).map(|(inner, _)| inner)
+}
+
+/// Returns the number of rows with the most common value of `key`, if that is an analyzed column of a table in `query`.
+unsafe fn estimate_max_group_size(query: &Query, mut key: *mut Node) -> Option<f32> {
+    if (*key).type_ == NodeTag::T_RelabelType {
+        key = (*key.cast::<pg_sys::RelabelType>()).arg.cast();
+    }
+    let column = ((*key).type_ == NodeTag::T_Var).then(|| &*key.cast::<pg_sys::Var>())?;
+    let entry = get_range_entry(query.rtable, column.varno);
+    let table = (entry.rtekind == RTEKind::RTE_RELATION).then(|| relation::open_relation(entry.relid))?;
+    let statistics = ColumnStatistics::fetch_for_column(table.as_ptr(), column.varattno)?;
+    Some(statistics.row_count * statistics.max_frequency.max(1.0 / statistics.distinct_count.max(1.0)))
+}

@@ -1,0 +1,9 @@
+# A moving sum exceeded the memory budget
+
+- **Found by** a model that tested reports.
+- **Symptom:** a moving `sum` of unconstrained numerics over 400,000 rows took a query server with a budget of 512 MiB to 1.8 GiB.
+- **Cause:** the frame held one Arrow array for each row, each with a string buffer of kilobytes, and reserved none of them.
+- **Fix:** the frame copies every 64 arrays into one, and reserves that in the memory pool. A frame that does not fit fails, and an offloaded statement then
+  runs locally.
+- **Cost:** one more copy of each value. DataFusion still computes a partition with an unbounded end without yielding, so a cancellation waits for it.
+- **Tests:** `tests/analytics/regressions/test_moving_sum_exceeds_memory_budget.py`.
