@@ -9,6 +9,7 @@ from typing import NamedTuple
 import pytest
 
 from harness import Cluster, wait_until
+from harness.processes import suspend_processes
 from harness.sessions import Session, get_summary, open_sessions
 
 MIGRATED_TABLES = """
@@ -137,7 +138,7 @@ def test_log_rejects_the_commit_of_a_live_node_that_missed_a_change(cluster: Clu
         for peer_pid in find_pids(cluster, "usename = 'pg_waterline_peer'"):
             cluster.query(f"SELECT pg_terminate_backend({peer_pid}, 10000)", compute_index=1)
         second.run_checked("BEGIN; INSERT INTO public.lines VALUES (-1)")
-        os.kill(launcher_pid, signal.SIGSTOP)
+        suspend_processes(launcher_pid)
         try:
             first.run_checked("ALTER DOMAIN public.quantity ADD CHECK (VALUE > 0)")
             assert second.run("COMMIT") == "40001"
@@ -320,7 +321,7 @@ def test_statement_does_not_use_a_table_that_a_missed_lock_has_truncated(cluster
         with open_sessions(cluster, 1) as (writer,):
             body = "PERFORM FROM public.gate WHERE id = 1 FOR UPDATE; INSERT INTO public.orders VALUES (1)"
             insert = writer.start_blocked(f"DO $$ BEGIN {body}; END $$")
-            os.kill(launcher_pid, signal.SIGSTOP)
+            suspend_processes(launcher_pid)
             try:
                 holder.run_checked("COMMIT")
                 gate_holder.run_checked("COMMIT")

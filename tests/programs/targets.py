@@ -9,6 +9,7 @@ import psutil
 
 from faults.fast_paths import FastPathMeter
 from harness import Cluster, wait_until
+from harness.processes import suspend_processes
 from harness.wire import build_query
 from programs.model import Fault
 from programs.recorder import run_with_retries
@@ -59,7 +60,7 @@ class ClusterTarget(Target):
         elif fault.action == "stall":
             connection = Connection(self.urls[0])
             connection.run_query("SELECT FROM stalls LIMIT 0")
-            self.signal_page_servers(signal.SIGSTOP)
+            suspend_processes(*(process.pid for process in self.page_servers))
             self.stall_timer = threading.Timer(STALL_SECONDS, self.signal_page_servers, [signal.SIGCONT])
             self.stall_timer.start()
             # This commit needs no page server. It makes the log's records reach them before the programs' requests.

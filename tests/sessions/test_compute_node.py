@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until
+from harness.processes import suspend_processes
 from harness.sessions import get_process_id
 
 
@@ -117,7 +118,7 @@ def test_outdated_password_is_not_printed(start_cluster) -> None:
 def test_status_reports_a_frozen_postgres(start_cluster):
     cluster: Cluster = start_cluster(computes=1)
     postmaster_pid = get_postmaster_pid(cluster)
-    os.kill(postmaster_pid, signal.SIGSTOP)
+    suspend_processes(postmaster_pid)
     try:
         wait_until(lambda: "PostgreSQL has not answered" in str(cluster.get_status()["problems"]))
         assert not cluster.is_healthy()

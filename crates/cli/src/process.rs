@@ -98,6 +98,22 @@ impl Process {
         self.visit_tree(|process| process.send_signal(signal))
     }
 
+    /// Returns once no thread of the tree runs. SIGSTOP takes effect at another time in each.
+    pub async fn pause_tree(&self) -> Result<()> {
+        let tree = self.signal_tree(Signal::STOP)?;
+        while tree.iter().any(Process::has_running_thread) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
+    }
+
+    /// A thread in an uninterruptible system call does not count: it handles the signal before it returns.
+    fn has_running_thread(&self) -> bool {
+        let tasks = procfs::process::Process::new(self.pid).and_then(|process| process.tasks());
+        let mut states = tasks.into_iter().flatten().filter_map(|task| Some(task.ok()?.stat().ok()?.state));
+        self.is_alive() && states.any(|state| matches!(state, 'R' | 'S'))
+    }
+
     /// Sums over the tree. A parent's CPU time and written bytes include its children that have exited.
     pub fn measure_tree(&self) -> Result<ResourceUse> {
         let mut total = ResourceUse::default();

@@ -8,6 +8,7 @@ import pytest
 
 from harness import Cluster, CommandError
 from harness.polling import wait_until
+from harness.processes import suspend_processes
 
 NODE_PAIRS = [
     ("pageserver-0", "pageserver-1"),
@@ -58,7 +59,7 @@ def test_second_node_fails_before_it_changes_a_file(cluster: Cluster, first_name
 def test_orphaned_postgres_holds_no_lock_control(cluster: Cluster) -> None:
     process = psutil.Process(cluster.get_node_status("compute-0")["pid"])
     [checkpointer] = [child for child in process.children(recursive=True) if is_checkpointer(child)]
-    checkpointer.suspend()
+    suspend_processes(checkpointer.pid)
     try:
         process.kill()
         cluster.restart_node("compute-0")

@@ -10,6 +10,7 @@ import psutil
 import psycopg
 
 from harness import Cluster, wait_until
+from harness.processes import suspend_processes
 
 NODE_NAME = "compute-0"
 
@@ -33,7 +34,7 @@ def orphan_suspended_initdb(cluster: Cluster) -> psutil.Process | None:
     wait_until((cluster.directory / NODE_NAME / "postgres/PG_VERSION").exists, "the first file of initdb")
     with suppress(psutil.NoSuchProcess):
         if initdb := next((child for child in node.children() if child.name() == "initdb"), None):
-            initdb.suspend()
+            suspend_processes(initdb.pid)
             node.kill()
             wait_until(lambda: initdb.ppid() != node.pid, "the exit of the node")
             return initdb

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from harness import Cluster, reserve_ports, wait_until
+from harness.processes import suspend_processes
 
 SLOW_FILES = {"rules": [{"action": "delay_reply", "delay_ms": 500, "methods": ["PUT"], "key_contains": "tables/"}]}
 
@@ -21,7 +22,7 @@ def check_repeated_copy(source: Cluster, directory: Path, first_run_signal: sign
             with subprocess.Popen([restored.binary, "restore", "--dir", directory, *options]) as first_run:
                 try:
                     wait_until(lambda: restored.list_objects("*.parquet"), "a copied file")
-                    first_run.send_signal(signal.SIGSTOP)
+                    suspend_processes(first_run.pid)
                     restored.set_object_store_faults({})
                     restored.run_command("restore", *options)
                 finally:

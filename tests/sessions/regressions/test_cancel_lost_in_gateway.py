@@ -6,6 +6,7 @@ import psutil
 import psycopg
 
 from harness import Cluster, wait_until
+from harness.processes import suspend_processes
 
 SCHEMA = """
     CREATE TABLE accounts (id int PRIMARY KEY, balance int);
@@ -21,8 +22,7 @@ CANCEL_DELAY_SECONDS = 0.08
 def run_with_cancel(cluster: Cluster, stall_seconds: float, connection, sql: str, parameters: tuple) -> str | None:
     """Cancels `sql` while the page servers stall for `stall_seconds`. Returns its SQLSTATE, or else its tag."""
     servers = [psutil.Process(cluster.get_node_status(name)["pid"]) for name in cluster.get_node_names("pageserver")]
-    for server in servers:
-        server.suspend()
+    suspend_processes(*(server.pid for server in servers))
 
     # A busy machine can delay any of these threads, which must not reorder the statement, the request and the resume.
     def cancel_statement() -> None:

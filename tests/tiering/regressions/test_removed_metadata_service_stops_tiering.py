@@ -3,6 +3,7 @@
 import time
 
 from harness import Cluster, reserve_ports
+from harness.processes import suspend_processes
 
 
 def check_tiering_after_restarts(cluster: Cluster, does_old_machine_return: bool) -> None:
@@ -17,7 +18,7 @@ def check_tiering_after_restarts(cluster: Cluster, does_old_machine_return: bool
         )
         old_process = cluster.remove_node("metadata-0")
         try:
-            old_process.suspend()
+            suspend_processes(old_process.pid)
             cluster.restart_node("metadata-1")
             cluster.query("INSERT INTO orders VALUES (1)")
             cluster.tier()

@@ -16,6 +16,7 @@ use waterline_protocol::{ClusterConfig, NodeConfig};
 pub use self::cluster::LocalCluster;
 use self::topology::TopologyOptions;
 use crate::config_file::{create_base_config, write_private_file};
+use crate::process::Process;
 use crate::status::{format_endpoints, list_endpoints};
 
 #[derive(Subcommand)]
@@ -95,8 +96,12 @@ pub async fn run_command(command: LocalCommand) -> Result<()> {
             let processes: Vec<_> = nodes.iter().filter_map(|node| cluster.find_process(&node.name)).collect();
             try_join_all(processes.iter().map(|process| process.kill_tree())).await.map(drop)
         }
-        LocalCommand::Pause(selection) => selection.signal_nodes(Signal::STOP),
-        LocalCommand::Resume(selection) => selection.signal_nodes(Signal::CONT),
+        LocalCommand::Pause(selection) => {
+            try_join_all(selection.find_processes()?.iter().map(Process::pause_tree)).await.map(drop)
+        }
+        LocalCommand::Resume(selection) => {
+            selection.find_processes()?.iter().try_for_each(|process| process.signal_tree(Signal::CONT).map(drop))
+        }
         LocalCommand::Restart { selection, wait } => {
             let (cluster, config, nodes) = selection.resolve_nodes()?;
             cluster.stop_nodes(&nodes).await?;
@@ -113,13 +118,12 @@ impl NodeSelection {
         Ok((cluster, config, nodes))
     }
 
-    fn signal_nodes(&self, signal: Signal) -> Result<()> {
+    fn find_processes(&self) -> Result<Vec<Process>> {
         let (cluster, _, nodes) = self.resolve_nodes()?;
-        for node in nodes {
-            let process = cluster.find_process(&node.name).with_context(|| format!("{} is not running", node.name))?;
-            process.signal_tree(signal)?;
-        }
-        Ok(())
+        let find_process = |node: &NodeConfig| {
+            cluster.find_process(&node.name).with_context(|| format!("{} is not running", node.name))
+        };
+        nodes.iter().map(find_process).collect()
     }
 }
 
