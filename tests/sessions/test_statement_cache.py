@@ -165,6 +165,10 @@ def test_deep_expression_keeps_its_first_reply(pair: ServerPair) -> None:
     assert replies == replies[:1] * WARMUP_COUNT
 
 
+def test_deep_expression_does_not_exhaust_the_stack(pair: ServerPair) -> None:
+    pair.cache_template("SELECT {}" + " + id" * 500 + " FROM items WHERE id = 1", [1])
+
+
 def test_random_tokens_are_read_as_by_postgres(pair: ServerPair) -> None:
     generator = random.Random(1)
     tokens = ["{}", "{}", "{}.{}", ".{}", "{}e{}", "0x{}", "'{}'", "'{}''a'", "E'{}\\\\'", "e'\\{}'", "B'1'", "U&'{}'"]

@@ -4,7 +4,6 @@ import json
 import urllib.error
 
 import duckdb
-import psycopg
 import pyarrow.parquet
 import pytest
 
@@ -23,23 +22,17 @@ def call_catalog(cluster: Cluster, path: str) -> dict:
     return json.loads(cluster.send_request(address, f"/v1/{path}", TOKEN))
 
 
-def commit_statement(cluster: Cluster, sql: str) -> None:
-    """Retries `sql` after 40001, the result of a failover from a page server that a loaded machine has stalled."""
-    retryable_errors = (psycopg.errors.SerializationFailure,)
-    wait_until(lambda: cluster.query(sql) == [], f"the commit of {sql!r}", ignored_errors=retryable_errors)
-
-
 def read_salaries(start_cluster, last_statement: str) -> list[int]:
     """Returns the amounts, written outside the grant, that the analyst's credentials read after `last_statement`."""
     cluster: Cluster = start_cluster([USER_SETTING], computes=1)
-    commit_statement(cluster, "CREATE SCHEMA private; CREATE TABLE orders (id int); CREATE TABLE salaries (amount int)")
+    cluster.query("CREATE SCHEMA private; CREATE TABLE orders (id int); CREATE TABLE salaries (amount int)")
     cluster.run_command("pin create", "nightly")
-    commit_statement(cluster, "ALTER TABLE salaries SET SCHEMA private")
-    commit_statement(cluster, "INSERT INTO private.salaries VALUES (4200)")
+    cluster.query("ALTER TABLE salaries SET SCHEMA private")
+    cluster.query("INSERT INTO private.salaries VALUES (4200)")
     cluster.tier()
     files = json.loads(cluster.run_command("files", "--json"))["files"]
     [path] = [file["path"] for file in files if "/system/" not in file["path"]]
-    commit_statement(cluster, last_statement)
+    cluster.query(last_statement)
     cluster.tier()
     return read_with_pin_credentials(cluster, path)
 
@@ -79,18 +72,17 @@ def read_pinned_table(cluster: Cluster, table: str) -> list[tuple]:
 
 def test_only_storage_dropped_outside_grant_is_refused(start_cluster) -> None:
     cluster: Cluster = start_cluster([USER_SETTING], computes=1)
-    commit_statement(cluster, "CREATE SCHEMA private; CREATE TABLE truncated AS SELECT 1 AS id")
+    cluster.query("CREATE SCHEMA private; CREATE TABLE truncated AS SELECT 1 AS id")
     for table in ("dropped", "detached"):
-        commit_statement(
-            cluster,
+        cluster.query(
             f"""CREATE TABLE {table} (id int) PARTITION BY LIST (id);
                 CREATE TABLE private.{table} PARTITION OF {table} DEFAULT; INSERT INTO {table} VALUES (1)""",
         )
     cluster.run_command("pin create", "nightly")
-    commit_statement(cluster, "ALTER TABLE detached DETACH PARTITION private.detached")
+    cluster.query("ALTER TABLE detached DETACH PARTITION private.detached")
     for table in ("truncated", "dropped", "private.detached"):
-        commit_statement(cluster, f"INSERT INTO {table} VALUES (2)")
-    commit_statement(cluster, "TRUNCATE truncated; DROP TABLE dropped, private.detached")
+        cluster.query(f"INSERT INTO {table} VALUES (2)")
+    cluster.query("TRUNCATE truncated; DROP TABLE dropped, private.detached")
     cluster.tier()
     assert read_pinned_table(cluster, "truncated") == read_pinned_table(cluster, "dropped") == [(1,)]
     with pytest.raises(duckdb.Error, match="403"):
@@ -101,19 +93,19 @@ def test_only_storage_dropped_outside_grant_is_refused(start_cluster) -> None:
 def test_drop_below_retention(start_cluster, has_later_pin: bool) -> None:
     """The later file outlasts its manifests, because a pin keeps it or because deleting column files fails."""
     cluster: Cluster = start_cluster([USER_SETTING, "settings.retention_seconds=1"], computes=1)
-    commit_statement(cluster, "CREATE SCHEMA private; CREATE TABLE salaries AS SELECT 1 AS amount")
+    cluster.query("CREATE SCHEMA private; CREATE TABLE salaries AS SELECT 1 AS amount")
     cluster.run_command("pin create", "nightly")
-    commit_statement(cluster, "ALTER TABLE salaries SET SCHEMA private; INSERT INTO private.salaries VALUES (4200)")
+    cluster.query("ALTER TABLE salaries SET SCHEMA private; INSERT INTO private.salaries VALUES (4200)")
     cluster.tier()
     path = max(file["path"] for file in json.loads(cluster.run_command("files", "--json", "--table=salaries"))["files"])
     bucket = open_bucket(cluster, cluster.get_config()["object_store"]["read_write"])
     content = bucket.open_input_file(path).read()
     if has_later_pin:
         cluster.run_command("pin create", "later")
-    commit_statement(cluster, "DROP TABLE private.salaries")
+    cluster.query("DROP TABLE private.salaries")
     cluster.tier()
     deltas = [path for path in cluster.list_objects() if path.parent.name == "deltas"]
-    commit_statement(cluster, "CREATE TABLE orders (id int)")
+    cluster.query("CREATE TABLE orders (id int)")
     wait_until(lambda: not any(delta.exists() for delta in deltas), "the collection of the manifests")
     if not has_later_pin:
         bucket_name, file_name = cluster.get_config()["object_store"]["bucket"], path.rpartition("/")[2]

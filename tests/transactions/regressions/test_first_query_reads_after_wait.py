@@ -14,8 +14,6 @@ CASES = {
     "lock": ("REPEATABLE READ; LOCK prices; SELECT amount FROM prices", b"11"),
     "weak_lock": ("REPEATABLE READ; LOCK prices IN ACCESS SHARE MODE; SELECT amount FROM prices", b"11"),
 }
-# Automatic ANALYZE during the wait counts as DDL, which the snapshot follows.
-MAX_TRIAL_COUNT = 3
 
 
 def run_transaction(url: str, statements: str) -> bytes | None:
@@ -31,7 +29,7 @@ def run_transaction(url: str, statements: str) -> bytes | None:
 @pytest.mark.parametrize("case_name", CASES)
 def test_snapshot_position(shared_cluster: Cluster, case_name: str) -> None:
     statements, expected = CASES[case_name]
-    assert expected in (run_transaction(shared_cluster.get_postgres_url(), statements) for _ in range(MAX_TRIAL_COUNT))
+    assert run_transaction(shared_cluster.get_postgres_url(), statements) == expected
 
 
 def test_stock_postgres_control() -> None:

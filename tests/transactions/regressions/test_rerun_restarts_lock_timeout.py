@@ -6,22 +6,20 @@ from harness.sessions import open_sessions
 
 LOCK_TIMEOUT_MS = 500
 STATEMENT = "SELECT get_volatile_price() + run_sql('SELECT FROM charges')"
-# A concurrent change of the catalog, as by automatic ANALYZE, fails any speculation.
-MAX_TRIAL_COUNT = 5
 
 
-def test_timeout_covers_the_whole_wait(shared_cluster: Cluster) -> None:
+def test_timeout_covers_the_whole_wait(start_cluster) -> None:
+    # A concurrent change of the catalog, as by automatic ANALYZE, fails any speculation.
+    cluster: Cluster = start_cluster({"compute.postgres_settings": ["autovacuum = off"]})
+
     def get_discard_count() -> float:
-        return shared_cluster.get_metrics("compute-0").get("waterline_compute_discarded_attempts_total", 0)
+        return cluster.get_metrics("compute-0").get("waterline_compute_discarded_attempts_total", 0)
 
-    def times_out_in_first_attempt() -> bool:
-        old_count = get_discard_count()
-        assert waiter.run(STATEMENT) == "55P03"
-        return get_discard_count() == old_count
-
-    with open_sessions(shared_cluster, 0, 0) as (holder, waiter):
+    with open_sessions(cluster, 0, 0) as (holder, waiter):
         holder.run_checked(SCHEMA)
         waiter.run_checked(STATEMENT)
         waiter.run_checked(f"SET lock_timeout = {LOCK_TIMEOUT_MS}")
         holder.run_checked("BEGIN; LOCK charges")
-        assert any(times_out_in_first_attempt() for _ in range(MAX_TRIAL_COUNT))
+        old_count = get_discard_count()
+        assert waiter.run(STATEMENT) == "55P03"
+        assert get_discard_count() == old_count
