@@ -1,4 +1,6 @@
-# The unreleased work in 6f70970
+# Unreleased work
+
+## The unreleased work in 6f70970
 
 Work on pipelines, event loops and wide rows followed a0916a8 and failed CI. Its own commits were lost, so 6f70970 holds its final tree as one commit,
 which main merged without its changes: every known bug had been reproduced on a0916a8. Its bug fixes were applied separately, and their entries say so.
@@ -6,8 +8,25 @@ which main merged without its changes: every known bug had been reproduced on a0
 Its journal describes code that the product does not have, so it stays there. `git show 6f70970:journal/NAME.md` prints `event-loops`,
 `latency-between-machines`, `pipelines`, `two-hundred-million-orders` and `wide-rows`.
 
-## A test that failed now and then
+### A test that failed now and then
 
 `test_uncached_read_takes_one_request` waited for a statement during which `waterline_client_requests_total` rose by exactly one. That counter includes the
 periodic requests of the node's background workers, so on a slow machine no such statement might come. As in 6f70970, the test now reads
 `waterline_client_pooled_requests_total`, which counts only the requests of the backends that run clients' statements. Its assertion is unchanged.
+
+## The unreleased work in eb8734ee
+
+The work that followed 39505730 failed CI too, in `test_logins_to_template`, which showed a real bug. Its commits were lost, so eb8734ee holds its final tree, and main merged that without its changes.
+It holds these features and speed changes, none of which main has:
+
+- `restore --at-time`, parallel and resumable copies, S3 throttling and hedged reads
+- large appends as files, a streaming `waterline load`, short range reads and a batched BEGIN
+- the query server's change cache, more offloaded expressions, row counts without ANALYZE
+- diagnosis across nodes, a probe for dead compute nodes, a reorganization of the extension's layers, a promise check and a soak
+
+| Its bug | In main |
+|---|---|
+| `offloaded_distinct_returns_duplicates`, `grouping_sets_merge_equivalent_keys`, `json_operators_skip_invalid_escapes`, `offloaded_parallel_create_table_as_fails`, `removed_node_keeps_lease`, `restart_from_manifest_panics`, `load_rejects_public_host_name` (for `migrate`), the feed's temporary files, `build_cleanup_races_with_completion` (`superseded_build_cleanup_races`), `table_lock_waiters_exhaust_backends` | Present. `journal/bugs/` has each fix, or the README lists the bug |
+| `row_queue_ignores_transaction_timeout`, `increment_convoy` | Present, and open in eb8734ee too. Their tests were taken over |
+| `call_reads_freed_statement`, `dump_revokes_internal_function`, `restore_time_after_clock_step`, `append_needs_a_fold_after_its_commit` | Absent: each is in one of the features |
+| A compute node that vanished once in a stress run; a fenced, expired read that got 58030 instead of 72000 | Seen once each, never reproduced, and without a test |

@@ -131,6 +131,8 @@ async fn serve_node(context: NodeContext, request_runtime: &Handle, replay_runti
     tasks.spawn_on(node.follow_log(server, replayer), replay_runtime);
     // No task ends unless it fails. Serving without one of them could give wrong answers, so all end with it.
     let result = tasks.join_next().await.expect("tasks were spawned");
+    // A task in `block_in_place` would outlast its runtime's timers, and panic at its next `sleep`.
+    tasks.shutdown().await;
     result.unwrap_or_else(|cause| Err(error!(Internal, "a page-server task failed: {cause}")))
 }
 

@@ -12,6 +12,7 @@ use waterline_types::process_name::{format_process_name, get_node_name};
 use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterId, KeyBuilder, KeyRange, Result, SortOrder, error};
 
+use crate::transaction::catalog::freshness::LEASE_DURATION;
 use crate::transaction::catalog::shared::{PeerTransaction, get_setting, get_state};
 use crate::transaction::catalog::store::{self, NODES, Storage, try_run_separately};
 
@@ -89,18 +90,23 @@ pub unsafe fn list_other_nodes() -> Result<Vec<Node>> {
     })
 }
 
-fn list_live_names(storage: &mut Storage) -> Result<Vec<String>> {
-    Ok(block_on(storage.fetch_control_state())?.sessions.into_values().map(|session| session.client_name).collect())
+fn has_session(storage: &mut Storage, name: &str) -> Result<bool> {
+    Ok(block_on(storage.fetch_control_state())?.sessions.values().any(|session| session.client_name == name))
 }
 
 /// Removes the node if it has no session. Returns whether it did.
+///
+/// DDL waits only for the leases of registered nodes, and the log can fence a session before its lease has expired.
 pub unsafe fn remove_if_fenced(name: &str) -> Result<bool> {
     try_run_separately(|storage| {
-        let is_fenced = !list_live_names(storage)?.iter().any(|live_name| live_name == name);
-        if is_fenced {
-            write_node(storage, name, None)?;
+        if has_session(storage, name)? {
+            return Ok(false);
         }
-        Ok(is_fenced)
+        std::thread::sleep(LEASE_DURATION);
+        if has_session(storage, name)? {
+            return Ok(false);
+        }
+        write_node(storage, name, None).map(|()| true)
     })
 }
 

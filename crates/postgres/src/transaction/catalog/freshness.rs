@@ -26,7 +26,7 @@ use crate::transaction::block_locks;
 use crate::transaction::catalog::shared::{get_progress_variable, get_state, get_transaction_starts};
 use crate::transaction::catalog::store::{self, try_run_separately};
 
-const LEASE_DURATION: Duration = Duration::from_millis(500);
+pub const LEASE_DURATION: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL_MS: i64 = 20;
 /// A node that cannot reach storage must still run ROLLBACK.
