@@ -18,6 +18,8 @@ use object_store::{
 use waterline_protocol::config::{CredentialSource, ObjectStoreConfig};
 use waterline_types::{Error, Result, error};
 
+use crate::listing::ListingConnector;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const LARGE_UPLOAD_BYTES: usize = 1 << 20;
 /// A statement may be waiting, so an outage must become an error within seconds.
@@ -141,6 +143,7 @@ fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<Ama
     let backoff = BackoffConfig { init_backoff: Duration::from_millis(25), max_backoff, base: 3.0 };
     create_authenticated_builder(&config.read_write)
         .with_client_options(options)
+        .with_http_connector(ListingConnector)
         .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
         .with_endpoint(&config.endpoint)
         .with_region(&config.region)

@@ -9,6 +9,7 @@ mod decoder_panics;
 mod file;
 mod format;
 mod interval_tree;
+mod listing;
 pub mod manifest;
 pub mod postgres_catalog;
 mod read;

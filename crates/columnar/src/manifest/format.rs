@@ -17,7 +17,7 @@ use crate::convert_store_error;
 
 const MAGIC: [u8; 4] = *b"WLMF";
 const ZSTD_LEVEL: i32 = 3;
-const DELTAS_PREFIX: &str = "manifest/deltas";
+pub const DELTAS_PREFIX: &str = "manifest/deltas";
 const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
 /// A writer tests the store's conditional put here before its first delta.
 pub const PROBES_PREFIX: &str = "manifest/probes";

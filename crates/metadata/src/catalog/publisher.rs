@@ -15,6 +15,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use uuid::Uuid;
 use waterline_columnar::manifest::Manifest;
+use waterline_columnar::manifest::format::DELTAS_PREFIX;
 use waterline_columnar::postgres_catalog::{add_sql_types, correct_visibility, may_predate_upgrade};
 use waterline_columnar::{
     DeleteFile, FileId, FileInfo, FileName, FileReader, ICEBERG_PREFIX, View, compute_root_digest, convert_store_error,
@@ -290,14 +291,35 @@ impl Publisher {
     pub async fn collect_garbage(&self, now: SystemTime) -> Result<()> {
         let cutoff = now - (self.get_reuse_period() + self.max_scan_duration + CLOCK_SKEW_ALLOWANCE);
         let objects = self.store.list(Some(&ICEBERG_PREFIX.into()));
-        let expired = objects.try_filter(move |object| {
-            let patterns = [MANIFEST_NAME, MANIFEST_LIST_NAME, METADATA_NAME];
-            let is_copy = FileName::parse_path(&object.location.parts().skip(2).collect()).is_some();
-            let is_own = is_copy || patterns.iter().any(|pattern| pattern.matches_path(&object.location));
-            future::ready(is_own && SystemTime::from(object.last_modified) < cutoff)
-        });
-        let deleted = self.store.delete_stream(expired.map_ok(|object| object.location).boxed());
-        let result = deleted.try_for_each(|_| future::ok(())).await;
+        let (store, nested_clusters) = (self.store.clone(), Arc::new(Cache::new(CACHED_TABLE_COUNT)));
+        let expired = objects.try_filter(move |object| future::ready(SystemTime::from(object.last_modified) < cutoff));
+        let own_paths =
+            expired.try_filter_map(move |object| {
+                let (store, nested_clusters) = (store.clone(), nested_clusters.clone());
+                async move {
+                    Ok(is_own_object(&*store, &nested_clusters, &object.location).await?.then_some(object.location))
+                }
+            });
+        let result = self.store.delete_stream(own_paths.boxed()).try_for_each(|_| future::ok(())).await;
         result.map_err(|cause| convert_store_error("deleting Iceberg metadata", &cause))
     }
+}
+
+/// Returns whether this catalog has written `path`. A cluster whose prefix is a [`get_copy_prefix`] has column files
+/// with the names of copies, but also a manifest beside them. `nested_clusters` caches which prefixes have one.
+async fn is_own_object(
+    store: &dyn ObjectStore,
+    nested_clusters: &Cache<TableId, bool>,
+    path: &Path,
+) -> object_store::Result<bool> {
+    let Some(table) = path.parts().nth(1).and_then(|part| part.as_ref().parse().ok()).map(TableId) else {
+        return Ok(false);
+    };
+    let copy_prefix = Path::from(get_copy_prefix(table));
+    if path.prefix_match(&copy_prefix).and_then(|rest| FileName::parse_path(&rest.collect())).is_none() {
+        return Ok([MANIFEST_NAME, MANIFEST_LIST_NAME, METADATA_NAME].iter().any(|pattern| pattern.matches_path(path)));
+    }
+    let deltas_prefix = Path::from(format!("{copy_prefix}/{DELTAS_PREFIX}"));
+    let has_manifest = async { store.list(Some(&deltas_prefix)).try_next().await.map(|delta| delta.is_some()) };
+    Ok(!nested_clusters.get_or_insert_async(&table, has_manifest).await?)
 }
