@@ -7,12 +7,16 @@ use clap::Args;
 use object_store::{ObjectStore, ObjectStoreExt};
 use waterline_columnar::manifest::format::get_delta_path;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
-use waterline_columnar::open_object_store;
+use waterline_columnar::{get_root_uri, open_object_store};
 use waterline_compute::index_verification::{IndexReport, verify_indexes};
 use waterline_metadata::verify::{Report, verify_objects, verify_rows};
+use waterline_protocol::log::GetControlState;
+use waterline_protocol::transport::Transport;
+use waterline_protocol::{ClusterConfig, LogClient, Role};
 use waterline_types::Lsn;
 
 use crate::position::Position;
+use crate::status::StatusClient;
 use crate::target::Target;
 
 /// The exit status if no problem was found, but some indexes could not be recomputed. Status 2 is for usage errors.
@@ -67,6 +71,27 @@ async fn verify_files(
     bail!("{MAX_ATTEMPT_COUNT} checks each took longer than settings.retention_seconds; create a pin and use --pin")
 }
 
+/// A plain copy of a bucket has the cluster id of its source, and its configuration may have the source's nodes.
+async fn check_nodes_use_bucket(config: &ClusterConfig, store: &Arc<dyn ObjectStore>) -> Result<()> {
+    let reports = StatusClient::new(config)?.fetch_reports(config.iter_nodes(Role::Compute)).await;
+    let (root_uri, mut has_other_endpoint) = (get_root_uri(&config.object_store), false);
+    for report in reports.into_iter().flatten() {
+        let (endpoint, node_uri) = report.bucket_location.unzip();
+        if let Some(node_uri) = node_uri.filter(|uri| *uri != root_uri) {
+            bail!("the compute nodes use {node_uri}, which is not the verified {root_uri}");
+        }
+        has_other_endpoint |= endpoint.as_ref() != Some(&config.object_store.endpoint);
+    }
+    // One store can have several names.
+    if has_other_endpoint {
+        let state = LogClient::new(config, &Transport::new(config)?).call_leader(&GetControlState).await?;
+        let logged_number = state.watermark.manifest_number;
+        let number = ManifestReader::new(store.clone()).load_latest().await?.number;
+        ensure!(number >= logged_number, "the compute nodes use manifest {logged_number}, which this bucket lacks");
+    }
+    Ok(())
+}
+
 pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
     let config = arguments.target.load_config()?;
     let store = open_object_store(&config.object_store)?;
@@ -76,7 +101,12 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
     let read_lsn = (!arguments.position.is_latest()).then_some(lsn);
     // A compute node cannot read damaged files either.
     let should_recompute = !arguments.quick && !arguments.bucket_only && errors.is_empty();
-    let indexes = if should_recompute {
+    let indexes = if should_recompute
+        && read_lsn.is_none()
+        && let Err(cause) = check_nodes_use_bucket(&config, &store).await
+    {
+        IndexReport::for_interruption(cause)
+    } else if should_recompute {
         // The manifest of an earlier position may precede an upgrade or a restore, which assigns the id.
         let latest = ManifestReader::new(store).load_latest().await?;
         verify_indexes(&config, latest.cluster.as_ref().map(|cluster| cluster.id), read_lsn).await

@@ -23,6 +23,12 @@ pub struct IndexReport {
     visited_indexes: HashSet<(u32, u32)>,
 }
 
+impl IndexReport {
+    pub fn for_interruption(cause: anyhow::Error) -> Self {
+        Self { interruption: Some(cause), ..Self::default() }
+    }
+}
+
 struct Verifier<'a> {
     client: PsqlClient<'a>,
     cluster_id: Option<ClusterId>,

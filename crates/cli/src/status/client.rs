@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
+use waterline_columnar::get_root_uri;
 use waterline_protocol::config::Secret;
 use waterline_protocol::log_client::list_bound_histories;
 use waterline_protocol::node::NodeStatus;
@@ -27,6 +28,8 @@ pub struct NodeReport {
     pub timelines: Vec<u64>,
     /// `None` for a build of format 1 to 3.
     pub supported_versions: Option<VersionRange>,
+    /// The endpoint of the node's object store, and the URI of its bucket and prefix. `None` for a build of format 1 to 4.
+    pub bucket_location: Option<(String, String)>,
     /// The node's metrics by name, labels included.
     pub metrics: BTreeMap<String, f64>,
 }
@@ -39,7 +42,7 @@ impl NodeReport {
             // JSON has no NaN or infinity.
             Some((name.to_owned(), value.parse::<f64>().ok().filter(|value| value.is_finite())?))
         });
-        let status = context.get_status();
+        let (status, store) = (context.get_status(), &context.config.object_store);
         let timelines = list_bound_histories().iter().map(|history| history.timeline).collect();
         Self {
             process: context.process.clone(),
@@ -47,6 +50,7 @@ impl NodeReport {
             status,
             timelines,
             supported_versions: Some(get_supported_versions()),
+            bucket_location: Some((store.endpoint.clone(), get_root_uri(store))),
             metrics: samples.collect(),
         }
     }
