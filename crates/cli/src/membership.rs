@@ -1,6 +1,6 @@
 //! `waterline log` and `waterline hand-over`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +13,7 @@ use waterline_protocol::log::{
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use waterline_types::control::UNCHECKED_TIMELINE_MESSAGE;
-use waterline_types::{ErrorKind, Lsn};
+use waterline_types::{ErrorKind, Lsn, NodeName};
 
 use crate::status::StatusClient;
 use crate::table::format_table;
@@ -178,13 +178,8 @@ async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
         statuses.iter().filter_map(|(node, peer, status)| Some((node, peer, status.as_ref()?))).collect();
     let leader = running.iter().find_map(|(_, _, status)| status.leader.as_deref());
     ensure!(leader.is_none(), "no override is needed: {} is the leader", leader.unwrap_or_default());
-    let member_count = running.iter().map(|(_, _, status)| status.members.len()).max().unwrap_or(statuses.len());
-    running.retain(|(node, _, status)| status.members.contains(&node.name));
-    ensure!(
-        running.len() > member_count / 2,
-        "only {} of {member_count} log nodes answer; start a majority first, each with its own disk unless that is lost",
-        running.len()
-    );
+    let overridden_names = select_overridden_nodes(running.iter().map(|(node, _, status)| (&node.name, *status)))?;
+    running.retain(|(node, _, _)| overridden_names.contains(&node.name));
     // The clock covers a timeline that the running nodes' disks have lost.
     let timelines = running.iter().map(|(_, _, status)| get_timeline(status.term) + 1);
     let timeline = timelines.fold(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), u64::max);
@@ -216,6 +211,28 @@ async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
     }
     println!("the log continues above LSN {}", log.get_read_position().await?.lsn);
     Ok(())
+}
+
+/// Returns the members according to the running nodes with the newest log. Any other node may have missed changes of
+/// the members, its own removal among them. Such a change has no LSN, so the newest logs can have several lists.
+fn select_overridden_nodes<'a>(
+    running: impl Iterator<Item = (&'a NodeName, &'a LogStatus)>,
+) -> Result<BTreeSet<NodeName>> {
+    let statuses: BTreeMap<_, _> = running.collect();
+    let max_lsn = statuses.values().map(|status| status.committed_lsn).max();
+    let newest_statuses = statuses.values().filter(|status| Some(status.committed_lsn) == max_lsn);
+    let member_lists: Vec<_> = newest_statuses.map(|status| &status.members).collect();
+    let count_running = |members: &[NodeName]| members.iter().filter(|name| statuses.contains_key(name)).count();
+    let members = member_lists.iter().max_by_key(|members| 2 * count_running(members) > members.len());
+    let members = members.context("no log node answers; start a majority first")?;
+    ensure!(
+        2 * count_running(members) > members.len(),
+        "only {} of {} log nodes answer; start a majority of {} first, each with its own disk unless that is lost",
+        count_running(members),
+        members.len(),
+        members.join(", ")
+    );
+    Ok(member_lists.into_iter().flatten().cloned().collect())
 }
 
 /// Waits until a metadata service has compared the bucket with `timeline`, and fails if the cluster stays fenced.

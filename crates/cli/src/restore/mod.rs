@@ -17,6 +17,7 @@ use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{get_root_uri, open_object_store};
 use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_restore, restore_in_place};
 use waterline_protocol::config::{ObjectStoreConfig, parse_toml};
+use waterline_protocol::log::MIN_REDUNDANT_MEMBER_COUNT;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::NodeName;
 
@@ -106,6 +107,26 @@ async fn check_cluster_is_new(config: &ClusterConfig, log_nodes: &[&NodeConfig])
     Ok(())
 }
 
+/// A standby that has replaced a member keeps its flag in the configuration, which would leave it out of the new log.
+async fn check_member_count(config: &ClusterConfig, old_store: &dyn ObjectStore, old: &Manifest) -> Result<()> {
+    let standby_names: Vec<_> =
+        config.iter_nodes(Role::Log).filter(|node| node.standby).map(|node| &*node.name).collect();
+    let Some(cluster) = old.cluster.as_ref().filter(|_| !standby_names.is_empty()) else { return Ok(()) };
+    let memberships = load_registry(old_store, cluster.id).await?.map(|registry| registry.plan.memberships);
+    let old_count = memberships.iter().flatten().map(MemberNames::len).min().unwrap_or(0);
+    // A log has an even number of members during a replacement.
+    let required_count = (old_count.saturating_sub(1) | 1).max(MIN_REDUNDANT_MEMBER_COUNT);
+    let member_count = config.iter_initial_log_members().count();
+    ensure!(
+        member_count >= required_count,
+        "the restored log would have {member_count} instead of {required_count} members, because a standby is none; \
+         remove `standby = true` from {} of {}",
+        (required_count - member_count).min(standby_names.len()),
+        standby_names.join(", ")
+    );
+    Ok(())
+}
+
 /// Runs whose configurations name different log nodes would prepare two logs with one cluster id.
 async fn check_restored_members(config: &ClusterConfig, store: &dyn ObjectStore, manifest: &Manifest) -> Result<()> {
     let Some(cluster) = &manifest.cluster else { return Ok(()) };
@@ -171,6 +192,7 @@ async fn prepare_bucket(
         {
             return Ok(complete_restore(store, latest).await?);
         }
+        check_member_count(config, store, &latest).await?;
         let cluster = retire_log(store, &latest, arguments.wait_seconds.map(Duration::from_secs)).await?;
         return Ok(restore_in_place(store, &cluster, members).await?);
     };
@@ -192,6 +214,7 @@ async fn prepare_bucket(
         }
         return Ok(complete_restore(store, latest).await?);
     }
+    check_member_count(config, &source, &manifest).await?;
     eprintln!("copying {} files at LSN {lsn}", manifest.get_file_count());
     Ok(RestoreCopy::new(source, manifest, lsn, store.clone(), get_root_uri(&config.object_store))
         .run_copy(members)

@@ -107,6 +107,7 @@ impl Consensus {
         let confirmed_count =
             self.ballot.votes.iter().filter(|vote| vote.is_confirmed && self.is_member_vote(vote)).count();
         is_election_won(self.membership.len(), self.is_confirmed, self.is_ballot_unanimous(), confirmed_count)
+            && self.is_log_electable(self.get_last_entry())
     }
 
     fn is_member_vote(&self, vote: &Vote) -> bool {
@@ -212,6 +213,7 @@ impl Consensus {
         let term = (self.raft.term + 1).max(timeline * OVERRIDE_TERM_STEP);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.is_leader_presumed_dead = true;
+        self.first_election.start_delay();
         self.collect_raft_output();
     }
 }

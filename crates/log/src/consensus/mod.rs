@@ -13,6 +13,7 @@
 
 mod election;
 mod entry_log;
+mod first_election;
 mod membership;
 mod message;
 mod output;
@@ -38,6 +39,7 @@ use self::election::Ballot;
 pub use self::election::is_election_won;
 use self::entry_log::EntryLog;
 pub use self::entry_log::EntrySource;
+use self::first_election::FirstElection;
 use self::membership::{Peer, get_voter_id};
 pub use self::message::{EntryId, Envelope, PeerMessage};
 pub use self::registration::{RESTORED_INDEX, Registration, build_incarnation};
@@ -150,6 +152,7 @@ pub struct Consensus {
     plan: MembershipPlan,
     is_plan_recorded: bool,
     ballot: Ballot,
+    first_election: FirstElection,
     random: SmallRng,
     /// The current timeouts in ticks: without a live leader, and with one.
     election_timeouts: (usize, usize),
@@ -216,6 +219,7 @@ impl Consensus {
             plan: MembershipPlan::default(),
             is_plan_recorded: false,
             ballot: Ballot::default(),
+            first_election: FirstElection::default(),
             random: SmallRng::seed_from_u64(options.incarnation),
             election_timeouts: (0, 0),
             is_leader_presumed_dead: true,
@@ -244,6 +248,7 @@ impl Consensus {
             peer.ticks_since_message = peer.ticks_since_message.saturating_add(1);
             peer.joining_target.iter_mut().for_each(|(_, tick_count)| *tick_count += 1);
         }
+        self.first_election.tick();
         self.non_member_ticks = self.non_member_ticks.saturating_sub(1);
         self.has_failed_campaign &= self.raft.leader_id == raft::INVALID_ID;
         let awaited_commit =

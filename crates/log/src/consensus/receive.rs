@@ -39,16 +39,32 @@ impl Consensus {
         Ok(())
     }
 
+    /// Receives the vote request of a node that may get no vote. It must still learn that it is not a member.
+    pub fn refuse_candidate(&mut self, envelope: Envelope) -> Result<()> {
+        if !self.is_established_leader() || self.membership.contains_key(&envelope.from) {
+            return Ok(());
+        }
+        let peer_index = self.register_peer(&envelope.from);
+        self.receive(Envelope { message: PeerMessage::Hello, ..envelope })?;
+        self.notify_if_non_member(peer_index);
+        Ok(())
+    }
+
+    fn notify_if_non_member(&mut self, peer_index: usize) {
+        if self.is_established_leader() && !self.membership.contains_key(&self.peers[peer_index].name) {
+            self.send(peer_index, PeerMessage::NotMember);
+        }
+    }
+
     fn dispatch_message(&mut self, peer_index: usize, envelope: Envelope) -> Result<()> {
         let is_current_term = envelope.term == self.raft.term;
         let mut from = self.peers[peer_index].voter_id;
         match envelope.message {
-            PeerMessage::VoteRequest { is_pre_vote, committed, .. } => {
+            PeerMessage::VoteRequest { is_pre_vote, last, committed, .. } => {
                 self.learn_commit(committed);
-                if self.is_established_leader() && !self.membership.contains_key(&envelope.from) {
-                    self.send(peer_index, PeerMessage::NotMember);
-                }
-                if !self.can_vote() {
+                self.first_election.record_candidacy(last);
+                self.notify_if_non_member(peer_index);
+                if !self.can_vote() || !self.is_log_electable(last) {
                     self.send(peer_index, PeerMessage::Hello);
                     return Ok(());
                 }

@@ -2,6 +2,7 @@
 //!
 //! The decision depends only on the membership, so a new leader completes a replacement that an earlier one began.
 
+use waterline_protocol::log::MIN_REDUNDANT_MEMBER_COUNT;
 use waterline_types::NodeName;
 
 use super::{Consensus, PeerMessage, TICK_MS};
@@ -18,6 +19,12 @@ impl Consensus {
 
     pub fn is_standby(&self) -> bool {
         self.has_standby && self.is_known_non_member() && self.configured_nodes.contains(&self.name)
+    }
+
+    /// Returns a standby, if the log has too few members to outlast the loss of one.
+    pub fn find_required_standby(&self) -> Option<NodeName> {
+        let is_required = self.has_standby && self.membership.len() < MIN_REDUNDANT_MEMBER_COUNT;
+        is_required.then(|| self.list_non_members().into_iter().next()).flatten()
     }
 
     /// Called once per tick.

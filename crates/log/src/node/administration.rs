@@ -5,7 +5,7 @@ use waterline_protocol::log::{ChangeMembership, LogStatus};
 use waterline_types::{NodeName, Result, error};
 
 use super::{CoordinatorOptions, LogNode};
-use crate::consensus::Registration;
+use crate::consensus::{Envelope, Registration};
 
 /// A single large entry can stall a follower for less than this.
 const REPORTED_LAG_MS: u64 = 3000;
@@ -40,7 +40,7 @@ impl<S, R> LogNode<S, R> {
             return Some(format!("{name} is not a member of the log; add it with `waterline log add`, or stop it"));
         }
         if let Some(leadership) = &self.leadership {
-            return leadership.sequencer.admission.describe_problem();
+            return leadership.sequencer.admission.describe_problem().or_else(|| self.describe_missing_members());
         }
         match self.consensus.get_leader() {
             Some(leader) if self.consensus.is_disk_stalled() && self.consensus.get_lag_ms() >= REPORTED_LAG_MS => Some(
@@ -50,6 +50,14 @@ impl<S, R> LogNode<S, R> {
             Some(leader) => Some(format!("catching up with the leader {leader}")),
             None => Some(self.describe_missing_leader()),
         }
+    }
+
+    fn describe_missing_members(&self) -> Option<String> {
+        let (standby, member_count) = (self.consensus.find_required_standby()?, self.consensus.get_membership().len());
+        Some(format!(
+            "the log has only {member_count} of its nodes as members, so it stops if one is lost, and no standby can \
+             replace that one; run `waterline log add {standby}`"
+        ))
     }
 
     fn describe_missing_leader(&self) -> String {
@@ -119,6 +127,10 @@ impl<S, R> LogNode<S, R> {
         tracing::warn!("the operator has accepted the risk that this node's disk lacks acknowledged commits");
         self.consensus.accept_data_loss_risk(timeline);
         Ok(())
+    }
+
+    pub fn refuse_candidate(&mut self, envelope: Envelope) -> Result<()> {
+        self.consensus.refuse_candidate(envelope)
     }
 
     /// Reports that connections to `node` are refused, which saves waiting for a timeout.
