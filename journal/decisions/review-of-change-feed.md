@@ -10,5 +10,5 @@
 | Concurrent index builds beside updates; a load whose CHECK writes another table | 44 of 44 updates; 0A000 |
 | A role without REPLICATION | 42501 from the commands and slot functions tried, but it can open a replication connection |
 
-Open, from reading: the sender's temporary files are not counted in `disk_budget`.
+Found by reading: [the sender's temporary files](../bugs/feed_files_exceed_disk_budget.md), fixed.
 Not tried: a consumer's restart inside a large transaction, and the latency of orders beside an abandoned slot.

@@ -140,12 +140,6 @@ def test_abandoned_slot_is_invalidated_at_its_limit(cluster: Cluster) -> None:
         wait_until(cluster.is_healthy)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="security: A role without REPLICATION can open a replication connection. Its replication commands "
-    "get 42501.",
-)
 def test_login_requires_replication_attribute(cluster: Cluster) -> None:
     cluster.query("CREATE ROLE ordinary LOGIN PASSWORD 'secret'")
     with pytest.raises(psycopg.OperationalError, match="permission denied"):

@@ -63,6 +63,7 @@ pub struct Role {
     pub password_verifier: Option<String>,
     pub valid_until: Option<i64>,
     pub can_login: bool,
+    pub can_replicate: bool,
     pub is_superuser: bool,
     pub can_use_reserved_connections: bool,
     pub connection_limit: Option<usize>,

@@ -38,7 +38,8 @@ pub struct FeedBatch {
     pub records: Vec<(Lsn, FeedRecord)>,
     /// These two include the omitted records. They are 0 if the batch has no such record.
     pub through_lsn: Lsn,
-    pub commit_lsn: Lsn,
+    /// The last commit, intent or file block. All other records are small.
+    pub data_lsn: Lsn,
 }
 
 impl FeedRecord {
@@ -65,10 +66,26 @@ impl FeedRecord {
     }
 }
 
+/// The directory of the temporary files, and the accounting of their bytes.
+pub struct SpillOptions {
+    pub directory: PathBuf,
+    /// Called with the size of each write, which its error prevents.
+    pub reserve_disk_space: fn(usize) -> Result<()>,
+    /// Called with the size of each file that is removed.
+    pub release_disk_space: fn(usize),
+}
+
 struct StoredIntents {
     lsns: Vec<Lsn>,
     block_count: u32,
     writes: WriteSet,
+    release_disk_space: fn(usize),
+}
+
+impl Drop for StoredIntents {
+    fn drop(&mut self) {
+        (self.release_disk_space)(self.writes.reserved_disk_bytes);
+    }
 }
 
 enum Content<'a> {
@@ -114,7 +131,7 @@ impl FeedTransaction<'_> {
 pub struct FeedAssembler {
     /// The commits at or below it are not released.
     start_lsn: Lsn,
-    spill_directory: PathBuf,
+    spill: SpillOptions,
     undecided: BTreeMap<TransactionId, Box<StoredIntents>>,
     /// The LSN of each unconfirmed commit with intents and that of its first intent, in log order.
     unconfirmed: VecDeque<(Lsn, Lsn)>,
@@ -122,9 +139,9 @@ pub struct FeedAssembler {
 
 impl FeedAssembler {
     /// Needs every record above the restart position of a slot whose confirmed position is at most `start_lsn`.
-    pub fn new(start_lsn: Lsn, spill_directory: PathBuf) -> Self {
+    pub fn new(start_lsn: Lsn, spill: SpillOptions) -> Self {
         let (undecided, unconfirmed) = Default::default();
-        Self { start_lsn, spill_directory, undecided, unconfirmed }
+        Self { start_lsn, spill, undecided, unconfirmed }
     }
 
     /// Returns the transaction that `record` commits, if that has a change list.
@@ -162,8 +179,10 @@ impl FeedAssembler {
         if intent.index == 0 {
             let mut writes = WriteSet::new();
             writes.memory_limit_bytes = MAX_INTENT_MEMORY_BYTES;
-            writes.spill_directory.clone_from(&self.spill_directory);
-            let intents = StoredIntents { lsns: Vec::new(), block_count: 0, writes };
+            writes.spill_directory.clone_from(&self.spill.directory);
+            writes.reserve_disk_space = self.spill.reserve_disk_space;
+            let release_disk_space = self.spill.release_disk_space;
+            let intents = StoredIntents { lsns: Vec::new(), block_count: 0, writes, release_disk_space };
             self.undecided.insert(intent.transaction, Box::new(intents));
         }
         // A transaction whose first intent is below the restart position was decided at or below the confirmed one.
@@ -224,7 +243,11 @@ mod tests {
 
     #[test]
     fn restart_at_any_confirmed_position_releases_exactly_the_later_commits() {
-        let create_assembler = |lsn| FeedAssembler::new(Lsn(lsn), std::env::temp_dir());
+        let create_assembler = |lsn| {
+            let directory = std::env::temp_dir();
+            let spill = SpillOptions { directory, reserve_disk_space: |_| Ok(()), release_disk_space: |_| {} };
+            FeedAssembler::new(Lsn(lsn), spill)
+        };
         let mut first_assembler = create_assembler(0);
         assert_eq!(read_rows(&mut first_assembler, Lsn::ZERO).unwrap(), [1, 2]);
         for lsn in 0..=6 {

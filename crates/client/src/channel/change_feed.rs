@@ -30,26 +30,38 @@ pub(super) struct FeedState {
 
 struct OwnerGuard {
     owner: SlotOwner,
+    /// An `Advance` whose outcome is unknown. Its consumer may already have the changes.
+    pending_advance: Option<SlotChange>,
     log: Arc<LogClient>,
     runtime: tokio::runtime::Handle,
 }
 
 impl Drop for OwnerGuard {
     fn drop(&mut self) {
-        let (log, record) = (self.log.clone(), Record::ChangeSlot(SlotChange::Release(self.owner)));
+        let (log, changes) = (self.log.clone(), [self.pending_advance.take(), Some(SlotChange::Release(self.owner))]);
         self.runtime.spawn(async move {
-            while log.submit(record.clone()).await.is_err_and(|error| error.is_retryable()) {
-                tokio::time::sleep(RELEASE_RETRY_INTERVAL).await;
+            for record in changes.into_iter().flatten().map(Record::ChangeSlot) {
+                while log.submit(record.clone()).await.is_err_and(|error| error.is_retryable()) {
+                    tokio::time::sleep(RELEASE_RETRY_INTERVAL).await;
+                }
             }
         });
     }
 }
 
 fn convert_batch(RecordBatch { records, through_lsn, .. }: RecordBatch) -> FeedBatch {
-    let last_commit = records.iter().rfind(|(_, record)| matches!(record, Record::Commit(_)));
-    let commit_lsn = last_commit.map(|&(lsn, _)| lsn).unwrap_or_default();
+    let has_data = |record: &Record| matches!(record, Record::Commit(_) | Record::Intent(_) | Record::FileBlock(_));
+    let data_lsn = records.iter().rfind(|(_, record)| has_data(record)).map(|&(lsn, _)| lsn).unwrap_or_default();
     let records = records.into_iter().filter_map(|(lsn, record)| Some((lsn, FeedRecord::from_record(record)?)));
-    FeedBatch { records: records.collect(), through_lsn, commit_lsn }
+    FeedBatch { records: records.collect(), through_lsn, data_lsn }
+}
+
+/// An idle log answers with empty batches, so `timeout` expires only if no log node can serve the reader.
+async fn read_batch(feed: &mut LogFeed, timeout: Duration) -> Result<FeedBatch> {
+    let result = tokio::time::timeout(timeout, feed.read_batch()).await;
+    result
+        .map_err(|_| error!(Unavailable, "no log node has served the change feed for {timeout:?}"))?
+        .map(convert_batch)
 }
 
 impl Channel {
@@ -60,16 +72,24 @@ impl Channel {
             FeedRequest::CreateOwner { pid } => {
                 let channel_number = CHANNEL_COUNT.fetch_add(1, Ordering::Relaxed);
                 let owner = SlotOwner { session: client.session.get_id(), channel_number, pid };
-                state.owner = Some(OwnerGuard { owner, log: client.log.clone(), runtime: client.runtime.clone() });
+                let (log, runtime) = (client.log.clone(), client.runtime.clone());
+                state.owner = Some(OwnerGuard { owner, pending_advance: None, log, runtime });
                 Ok(Reply::SlotOwner(owner))
             }
             FeedRequest::Start { after } => {
                 let (sender, receiver) = mpsc::channel(PREFETCHED_BATCH_COUNT);
                 let mut feed = LogFeed::new(client.log.clone(), after, FeedFilter::All).with_pause_ms(FEED_PAUSE_MS);
-                let read_log =
-                    async move { while sender.send(feed.read_batch().await.map(convert_batch)).await.is_ok() {} };
+                let timeout = client.router.retry_timeout;
+                let read_log = async move { while sender.send(read_batch(&mut feed, timeout).await).await.is_ok() {} };
                 state.reader = Some((receiver, AbortOnDropHandle::new(self.cursors.runtime.spawn(read_log))));
                 Ok(Reply::Done)
+            }
+            FeedRequest::Advance { name, position } => {
+                let guard = state.owner.as_mut().ok_or_else(|| error!(Internal, "the channel owns no slot"))?;
+                let change = guard.pending_advance.insert(SlotChange::Advance { name, owner: guard.owner, position });
+                let result = client.log.submit(Record::ChangeSlot(change.clone())).await;
+                guard.pending_advance.take_if(|_| !result.as_ref().is_err_and(|error| error.is_retryable()));
+                result.map(|_| Reply::Done)
             }
             FeedRequest::Read => {
                 let build_error = || error!(Internal, "the channel's log reader is not running");

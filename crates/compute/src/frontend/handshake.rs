@@ -195,6 +195,12 @@ impl Handshake<'_> {
             let message = format!("role \"{}\" is not permitted to log in", String::from_utf8_lossy(&user));
             return Err(ErrorResponse::fatal("28000", message).into());
         }
+        if is_replication && !role.can_replicate {
+            let error = ErrorResponse::fatal("42501", "permission denied to start WAL sender");
+            return Err(error
+                .with_hint("Only roles with the REPLICATION attribute may start a WAL sender process.")
+                .into());
+        }
         let Some(database) = catalog.databases.iter().find(|database| database.name == database_name) else {
             let message = format!("database \"{}\" does not exist", String::from_utf8_lossy(&database_name));
             return Err(ErrorResponse::fatal("3D000", message).into());

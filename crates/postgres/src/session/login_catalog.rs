@@ -62,6 +62,7 @@ unsafe fn read_role(tuple: HeapTuple, descriptor: TupleDesc) -> Role {
         valid_until: get_value(pg_sys::Anum_pg_authid_rolvaliduntil)
             .map(|time| (time.value() as i64).saturating_add(POSTGRES_EPOCH_MICROSECONDS)),
         can_login: role.rolcanlogin,
+        can_replicate: role.rolsuper || role.rolreplication,
         is_superuser: role.rolsuper,
         can_use_reserved_connections: pg_sys::ReservedConnections > 0
             && pg_sys::has_privs_of_role(role.oid, USE_RESERVED_CONNECTIONS_ROLE.into()),

@@ -1,9 +1,11 @@
-//! Keeps the temporary files of all transactions of the node, for their writes and their row handles, within its disk budget.
+//! Keeps the temporary files of all transactions of the node, for their writes and their row handles, and those of the
+//! change feed, within its disk budget.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard, pg_sys};
+use waterline_transaction::change_feed::SpillOptions;
 use waterline_types::{Result, error};
 
 use crate::pg::ffi::call_guarded;
@@ -23,6 +25,8 @@ static DISK_BUDGET_MIB: GucSetting<i32> = GucSetting::<i32>::new(i32::MAX);
 /// In shared memory.
 static NODE_USAGE: BackendLocal<Cell<Option<&NodeUsage>>> = BackendLocal::new(Cell::new(None));
 static OWN_BYTES: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
+/// Outlasts transactions, because a sender runs one for each batch. `None` until the exit callback is registered.
+static FEED_BYTES: BackendLocal<Cell<Option<usize>>> = BackendLocal::new(Cell::new(None));
 static NEXT_STARTUP_HOOK: BackendLocal<Cell<pg_sys::shmem_startup_hook_type>> = BackendLocal::new(Cell::new(None));
 
 pub unsafe fn initialize() {
@@ -56,6 +60,10 @@ fn get_node_usage() -> &'static NodeUsage {
 
 /// Must precede each write to a temporary file. The reservation lasts until `release_disk_space`.
 pub fn reserve_disk_space(byte_count: usize) -> Result<()> {
+    reserve_node_space(byte_count).inspect(|()| OWN_BYTES.set(OWN_BYTES.get() + byte_count))
+}
+
+fn reserve_node_space(byte_count: usize) -> Result<()> {
     let budget_mib = DISK_BUDGET_MIB.get() as usize;
     let usage = get_node_usage();
     let try_reserve = |table_bytes: usize| {
@@ -70,8 +78,35 @@ pub fn reserve_disk_space(byte_count: usize) -> Result<()> {
             "temporary tables and the temporary files of open transactions exceed the compute node's disk_budget of {budget_mib} MiB"
         )
     })?;
-    OWN_BYTES.set(OWN_BYTES.get() + byte_count);
     Ok(())
+}
+
+pub fn get_feed_options() -> SpillOptions {
+    if FEED_BYTES.get().is_none() {
+        // SAFETY: the callback ignores its argument.
+        unsafe { pg_sys::on_shmem_exit(Some(release_feed_space_at_exit), pg_sys::Datum::null()) };
+        FEED_BYTES.set(Some(0));
+    }
+    SpillOptions {
+        directory: DIRECTORY.into(),
+        reserve_disk_space: reserve_feed_space,
+        release_disk_space: release_feed_space,
+    }
+}
+
+fn reserve_feed_space(byte_count: usize) -> Result<()> {
+    reserve_node_space(byte_count).inspect(|()| FEED_BYTES.set(FEED_BYTES.get().map(|bytes| bytes + byte_count)))
+}
+
+fn release_feed_space(byte_count: usize) {
+    FEED_BYTES.set(FEED_BYTES.get().map(|bytes| bytes - byte_count));
+    get_node_usage().reserved_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+}
+
+/// A FATAL error runs no destructors.
+#[pg_guard]
+unsafe extern "C-unwind" fn release_feed_space_at_exit(_exit_code: i32, _argument: pg_sys::Datum) {
+    release_feed_space(FEED_BYTES.get().unwrap_or(0));
 }
 
 /// Accounts for files that already exist, and so can take the node past its budget.

@@ -87,6 +87,8 @@ pub(crate) struct WriteSet {
     pub spill_directory: PathBuf,
     /// Called with the size of each spill, which its error prevents.
     pub reserve_disk_space: fn(usize) -> Result<()>,
+    /// The sum of the successful reservations. `clear` keeps it.
+    pub reserved_disk_bytes: usize,
     spill_file: Option<Arc<File>>,
 }
 
@@ -102,6 +104,7 @@ impl WriteSet {
             memory_limit_bytes: DEFAULT_MEMORY_LIMIT_BYTES,
             spill_directory: std::env::temp_dir(),
             reserve_disk_space: |_| Ok(()),
+            reserved_disk_bytes: 0,
             spill_file: None,
         }
     }
@@ -252,6 +255,7 @@ impl WriteSet {
 
     fn spill_to_disk(&mut self) -> Result<()> {
         (self.reserve_disk_space)(self.arena.len())?;
+        self.reserved_disk_bytes += self.arena.len();
         let file = match &self.spill_file {
             Some(file) => file,
             None => self.spill_file.insert(Arc::new(tempfile::tempfile_in(&self.spill_directory)?)),

@@ -167,7 +167,7 @@ unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: 
             };
             identify_written_row(table, &layout, (key, row), command, slot);
             record_event(table, RowEvent::Insert(command));
-            published.iter().for_each(|published| published.record_insert(layout.id, key));
+            published.iter().for_each(|published| published.record_insert(layout.id, key, row));
         });
     }
     pg_sys::pgstat_count_heap_insert(table, slots.len() as i64);

@@ -118,6 +118,11 @@ impl HeldLock {
         Self { is_barrier: true, ..Self::for_relation(table, pg_sys::AccessExclusiveLock) }
     }
 
+    /// Returns a lock that waits for the current writers of every relation of this database, and blocks nobody.
+    pub unsafe fn for_database_barrier() -> Self {
+        Self::for_barrier(pg_sys::Oid::INVALID).with_mode(pg_sys::ShareLock)
+    }
+
     pub fn with_mode(self, mode: u32) -> Self {
         Self { mode, ..self }
     }
@@ -153,13 +158,28 @@ impl HeldLock {
         !self.is_barrier && pg_sys::LockHeldByMe(&self.to_tag(), self.mode as i32, false)
     }
 
+    /// Returns the tags whose holders a barrier waits for. Only this node knows its transactions' uncommitted relations.
+    unsafe fn list_barrier_tags(self) -> Vec<pg_sys::LOCKTAG> {
+        if self.get_relation_oid() != Some(pg_sys::Oid::INVALID.into()) {
+            return vec![self.to_tag()];
+        }
+        let tags = list_lock_instances().into_iter().map(|instance| instance.locktag);
+        let tags = tags.filter(|tag| (tag.locktag_type, tag.locktag_field1) == (self.tag_type, self.fields.0));
+        let oids = BTreeSet::from_iter(tags.map(|tag| tag.locktag_field2));
+        oids.into_iter().map(|oid| pg_sys::LOCKTAG { locktag_field2: oid, ..self.to_tag() }).collect()
+    }
+
     /// A repeated call waits for the same transactions, so newer ones cannot starve it.
     unsafe fn wait_for_holders(self) {
-        let holders = BARRIER_HOLDERS.borrow().get(&self).cloned().unwrap_or_else(|| {
+        let list_holders = |tag: pg_sys::LOCKTAG| {
             let mut holder_count = 0;
-            let holders = pg_sys::GetLockConflicts(&self.to_tag(), self.mode as i32, &mut holder_count);
-            std::slice::from_raw_parts(holders, holder_count as usize).to_vec()
-        });
+            let array = pg_sys::GetLockConflicts(&tag, self.mode as i32, &mut holder_count);
+            let holders = std::slice::from_raw_parts(array, holder_count as usize).to_vec();
+            pg_sys::pfree(array.cast());
+            holders
+        };
+        let holders = BARRIER_HOLDERS.borrow().get(&self).cloned();
+        let holders = holders.unwrap_or_else(|| self.list_barrier_tags().into_iter().flat_map(list_holders).collect());
         BARRIER_HOLDERS.borrow_mut().insert(self, holders.clone());
         holders.into_iter().for_each(|holder| _ = pg_sys::VirtualXactLock(holder, true));
         self.wait_for_detached_blocks();
@@ -168,7 +188,8 @@ impl HeldLock {
     /// Completes a barrier's wait for the transactions of backends, which end when their blocks detach.
     pub unsafe fn wait_for_detached_blocks(self) {
         if self.is_barrier {
-            let list_blocks = || block_locks::list_conflicting_blocks(&self.to_tag(), self.mode as i32);
+            let list_tag_blocks = |tag| block_locks::list_conflicting_blocks(&tag, self.mode as i32);
+            let list_blocks = || self.list_barrier_tags().into_iter().flat_map(list_tag_blocks).collect();
             let blocks = BARRIER_BLOCKS.borrow_mut().entry(self).or_insert_with(list_blocks).clone();
             blocks.into_iter().for_each(|block| block.wait_for_end());
         }

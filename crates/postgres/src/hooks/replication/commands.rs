@@ -6,23 +6,20 @@ use std::ffi::{CStr, c_char};
 use pgrx::pg_sys::{self, INT8OID, NodeTag, TEXTOID};
 use waterline_ipc::block_on;
 use waterline_ipc::sessions::REPLICATION_COMMAND_PARAMETER;
-use waterline_types::Lsn;
 
 use super::functions::fetch_last_commit_position;
 use super::options::{OutputOptions, list_options, parse_boolean, raise_unknown_option};
-use super::slots::{OwnedSlot, PLUGIN_NAME, check_privilege, refuse_two_phase};
+use super::slots::{OwnedSlot, PLUGIN_NAME, check_privilege, refuse_two_phase, run_uncancelable};
+use super::snapshots::{self, require_new_snapshot_transaction};
 use super::stream;
 use super::wire::{WalPosition, send_row};
 use crate::ddl::peers::nodes;
-use crate::pg::error::{OrRaise, Report, raise_unsupported};
+use crate::pg::error::{OrRaise, raise_unsupported};
 use crate::pg::ffi::{call_guarded, iter_pointers};
 use crate::pg::local::BackendLocal;
-use crate::transaction::catalog::store::{self, Storage};
-use crate::transaction::catalog::{progress, to_string};
+use crate::transaction::catalog::store::Storage;
+use crate::transaction::catalog::to_string;
 use crate::transaction::{self, snapshot};
-
-/// Precedes the LSN in the name of a slot's snapshot.
-const SNAPSHOT_PREFIX: &str = "slot-";
 
 /// Keeps the last exported snapshot readable until the next command.
 static SNAPSHOT_LEASE: BackendLocal<RefCell<Option<Storage>>> = BackendLocal::new(RefCell::new(None));
@@ -111,7 +108,7 @@ unsafe fn create_slot(command: &pg_sys::CreateReplicationSlotCmd) {
     let slot = OwnedSlot::create_slot(&name, &to_string(command.plugin), command.temporary);
     let lsn = slot.get_position().confirmed_lsn;
     if snapshot_action == "use" {
-        pg_sys::GetTransactionSnapshot();
+        snapshots::take_local_snapshot(lsn);
         pg_sys::ResetPlanCache();
         snapshot::import_position(lsn);
     }
@@ -119,36 +116,13 @@ unsafe fn create_slot(command: &pg_sys::CreateReplicationSlotCmd) {
         let mut storage = transaction::connect().or_raise();
         block_on(storage.lease_history(lsn)).or_raise();
         SNAPSHOT_LEASE.replace(Some(storage));
-        format!("{SNAPSHOT_PREFIX}{lsn}")
+        snapshots::format_snapshot_name(lsn)
     });
-    slot.release_slot();
+    run_uncancelable(|| slot.release_slot());
     send_row(&[
         ("slot_name", TEXTOID, Some(name)),
         ("consistent_point", TEXTOID, Some(WalPosition::for_record_end(lsn).to_string())),
         ("snapshot_name", TEXTOID, snapshot_name),
         ("output_plugin", TEXTOID, Some(PLUGIN_NAME.to_owned())),
     ]);
-}
-
-unsafe fn require_new_snapshot_transaction(statement: &str) {
-    let is_new_block = pg_sys::IsTransactionBlock() && !pg_sys::FirstSnapshotSet && !pg_sys::IsSubTransaction();
-    if !is_new_block || !snapshot::uses_transaction_snapshot() {
-        let message = format!("{statement} must precede any query of a REPEATABLE READ or SERIALIZABLE transaction");
-        Report::new("25001", message).raise();
-    }
-}
-
-/// Returns the position of the snapshot `identifier` and takes the local one, or returns `None` if it is not a slot's. Unlike
-/// other exported snapshots, it exists on every node.
-pub unsafe fn find_slot_snapshot(identifier: &str) -> Option<Lsn> {
-    let lsn = Lsn(identifier.strip_prefix(SNAPSHOT_PREFIX)?.parse().ok()?);
-    require_new_snapshot_transaction("SET TRANSACTION SNAPSHOT");
-    let control = store::run_separately(store::fetch_current_control_state);
-    let mut slots = control.replication_slots.by_name.values();
-    if !slots.any(|slot| (slot.database_oid, slot.position.confirmed_lsn) == (pg_sys::MyDatabaseId.into(), lsn)) {
-        Report::new("42704", format!("snapshot \"{identifier}\" does not exist")).raise();
-    }
-    progress::wait_for_schema(control.schema_lsn);
-    pg_sys::GetTransactionSnapshot();
-    Some(lsn)
 }

@@ -14,7 +14,7 @@ use waterline_types::replication_slot::ReplicationSlot;
 use super::decoder::Decoder;
 use super::options::OutputOptions;
 use super::pgoutput::Encoder;
-use super::slots::{OwnedSlot, PLUGIN_NAME, refuse_two_phase};
+use super::slots::{OwnedSlot, PLUGIN_NAME, refuse_two_phase, run_uncancelable};
 use super::wire::WalPosition;
 use crate::access::published::describe_published_table;
 use crate::pg::error::Report;
@@ -67,7 +67,7 @@ unsafe fn build_tuple(descriptor: pg_sys::TupleDesc, values: &[Option<String>]) 
 /// Releases `slot`, which the first argument names, and returns its name and confirmed position.
 unsafe fn finish_slot_call(call: FunctionCallInfo, slot: OwnedSlot) -> Datum {
     let (mut descriptor, position) = (null_mut(), WalPosition::for_record_end(slot.get_position().confirmed_lsn));
-    slot.release_slot();
+    run_uncancelable(|| slot.release_slot());
     pg_sys::get_call_result_type(call, null_mut(), &mut descriptor);
     let tuple = build_tuple(descriptor, &[Some(get_name_argument(call, 0)), Some(position.to_string())]);
     pg_sys::HeapTupleHeaderGetDatum((*tuple).t_data)
@@ -112,7 +112,9 @@ unsafe extern "C-unwind" fn drop_slot(call: FunctionCallInfo) -> Datum {
 unsafe extern "C-unwind" fn advance_slot(call: FunctionCallInfo) -> Datum {
     let (mut decoder, end_lsn) = open_decoder(call);
     while decoder.read_batch(end_lsn, |_| true) {}
-    decoder.confirm_position(end_lsn);
+    if let Some(position) = decoder.confirm_position(end_lsn) {
+        run_uncancelable(|| decoder.slot.advance_position(position));
+    }
     finish_slot_call(call, decoder.slot)
 }
 
@@ -123,7 +125,8 @@ unsafe fn open_decoder(call: FunctionCallInfo) -> (Decoder, Lsn) {
     (Decoder::new(slot, Lsn::ZERO), end_lsn.min(fetch_read_position().lsn))
 }
 
-unsafe fn read_changes(call: FunctionCallInfo) -> Decoder {
+/// Stores the call's result, and returns the decoder and the number of rows.
+unsafe fn read_changes(call: FunctionCallInfo) -> (Decoder, i64) {
     let texts = with_array_elements(require_argument(call, 3), |_, elements| {
         let convert_text = |datum| String::from_utf8_lossy(get_varlena_bytes(datum)).into_owned();
         elements.map(|element| element.map(convert_text)).collect::<Option<Vec<_>>>()
@@ -145,20 +148,27 @@ unsafe fn read_changes(call: FunctionCallInfo) -> Decoder {
         });
         max_count.is_none_or(|max_count| row_count < max_count)
     }) {}
-    decoder
+    (decoder, row_count)
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn get_changes(call: FunctionCallInfo) -> Datum {
-    let mut decoder = read_changes(call);
-    decoder.confirm_position(Lsn::MAX);
-    decoder.slot.release_slot();
+    let (mut decoder, row_count) = read_changes(call);
+    pgrx::check_for_interrupts!();
+    match decoder.confirm_position(Lsn::MAX) {
+        Some(position) if row_count > 0 => decoder.slot.consume_changes(position),
+        // No change can be lost, so a polling loop stays cancelable.
+        position => {
+            position.into_iter().for_each(|position| decoder.slot.advance_position(position));
+            decoder.slot.release_slot();
+        }
+    }
     Datum::null()
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn peek_changes(call: FunctionCallInfo) -> Datum {
-    read_changes(call).slot.release_slot();
+    read_changes(call).0.slot.release_slot();
     Datum::null()
 }
 
@@ -181,7 +191,6 @@ unsafe extern "C-unwind" fn emit_message(call: FunctionCallInfo) -> Datum {
 
 /// Returns the row of `pg_get_replication_slots`.
 fn describe_slot(name: String, slot: &ReplicationSlot) -> [Option<String>; 20] {
-    let format_position = |lsn| WalPosition::for_record_end(lsn).to_string();
     let format_flag = |flag: bool| Some(flag.to_string());
     [
         Some(name),
@@ -193,8 +202,8 @@ fn describe_slot(name: String, slot: &ReplicationSlot) -> [Option<String>; 20] {
         slot.owner.map(|owner| owner.pid.to_string()),
         None, // xmin
         None, // catalog_xmin
-        (!slot.is_invalidated).then(|| format_position(slot.position.restart_lsn)),
-        Some(format_position(slot.position.confirmed_lsn)),
+        (!slot.is_invalidated).then(|| WalPosition::for_restart(slot.position.restart_lsn).to_string()),
+        Some(WalPosition::for_record_end(slot.position.confirmed_lsn).to_string()),
         Some(if slot.is_invalidated { "lost" } else { "reserved" }.to_owned()),
         None,               // safe_wal_size
         format_flag(false), // two_phase

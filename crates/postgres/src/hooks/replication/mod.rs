@@ -3,19 +3,23 @@
 //! | Module | Job |
 //! |---|---|
 //! | `commands`, `functions` | The commands of a replication connection, and the SQL functions |
-//! | `slots` | Slots, which are in the control state |
+//! | `slots`, `database_slots` | Slots, which are in the control state |
+//! | `snapshots` | The snapshot of a new slot |
 //! | `decoder` | Reads the transactions of a slot |
-//! | `stream` | START_REPLICATION |
+//! | `stream`, `consumer` | START_REPLICATION |
 //! | `pgoutput`, `options`, `tables`, `values` | The output plugin |
 //!
 //! `access::published` records the changes.
 
 mod commands;
+mod consumer;
+mod database_slots;
 mod decoder;
 mod functions;
 mod options;
 mod pgoutput;
 mod slots;
+mod snapshots;
 mod stream;
 mod tables;
 mod values;
@@ -27,8 +31,8 @@ use std::ffi::{c_char, c_int};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag};
 
-pub use self::commands::find_slot_snapshot;
 pub use self::functions::describe_table;
+pub use self::snapshots::find_slot_snapshot;
 use crate::access::published::truncation;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
@@ -44,6 +48,7 @@ pub unsafe fn install_hooks() {
         NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(process_utility)));
         crate::session::waterline_set_show_hook(c"wal_level".as_ptr(), Some(show_wal_level));
         functions::install_hooks();
+        snapshots::install_hooks();
     }
 }
 
@@ -76,6 +81,7 @@ unsafe extern "C-unwind" fn process_utility(
         NodeTag::T_VariableSetStmt if commands::is_command(&*statement.cast(), context) => {
             commands::run_command(&*statement.cast())
         }
+        NodeTag::T_DropdbStmt => database_slots::run_database_drop(&*statement.cast(), run_statement),
         NodeTag::T_TruncateStmt => truncation::run_truncation(&*statement.cast(), run_statement),
         NodeTag::T_CreatePublicationStmt => {
             // PostgreSQL would warn that the level is insufficient.

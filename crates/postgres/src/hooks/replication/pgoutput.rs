@@ -11,6 +11,7 @@ use waterline_transaction::{ScanOptions, Snapshot};
 use waterline_types::change::{Change, DescriptionId, RowOperation, RowSource, iter_changes};
 use waterline_types::{KeyRange, Lsn, TableId};
 
+use super::consumer::{connect_storage, poll_consumer};
 use super::options::OutputOptions;
 use super::tables::OutputTable;
 use super::wire::{WalPosition, put_counted_bytes, put_string};
@@ -114,6 +115,7 @@ impl Encoder {
         Self { options, tables, sent_tables, table_context, change_context, buffer }
     }
 
+    /// Stops without a Commit message if the consumer ends the stream.
     pub unsafe fn encode_transaction(&mut self, transaction: &mut FeedTransaction<'_>, sink: &mut MessageSink<'_>) {
         let _switch = ContextSwitch::new(self.change_context);
         let mut output = TransactionOutput {
@@ -128,18 +130,22 @@ impl Encoder {
         for block_index in 0..transaction.get_block_count() {
             for change in iter_changes(&transaction.read_block(block_index).or_raise()) {
                 self.encode_change(change.or_raise(), transaction, &mut output);
-                self.finish_change();
+                if !self.finish_change() {
+                    return;
+                }
             }
         }
         output.commit_transaction();
         self.buffer = output.buffer;
     }
 
-    unsafe fn finish_change(&self) {
+    /// Returns false once the consumer has ended the stream.
+    unsafe fn finish_change(&self) -> bool {
         pgrx::check_for_interrupts!();
         if !(*self.change_context).isReset {
             pg_sys::MemoryContextReset(self.change_context);
         }
+        poll_consumer()
     }
 
     unsafe fn encode_change(
@@ -251,14 +257,16 @@ impl Encoder {
         storage_id: TableId,
         output: &mut TransactionOutput<'_, '_>,
     ) {
-        let mut storage = crate::transaction::connect().or_raise();
+        let mut storage = connect_storage();
         block_on(storage.lease_history(output.lsn)).or_raise();
         let options = ScanOptions { reads_ahead: true, ..ScanOptions::default() };
         let mut scan = storage.open_scan(storage_id, KeyRange::ALL, Snapshot::at(output.lsn), options);
         while let Some(mut batch) = block_on(storage.next_batch(&mut scan)).or_raise() {
             while let Some(row) = batch.next_row() {
                 self.send_row(table, RowOperation::Insert, (None, Some(row.row)), output);
-                self.finish_change();
+                if !self.finish_change() {
+                    return;
+                }
             }
         }
     }

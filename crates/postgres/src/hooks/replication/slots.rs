@@ -12,8 +12,9 @@ use waterline_ipc::block_on;
 use waterline_transaction::Storage as _;
 use waterline_transaction::request::{FeedRequest, Reply, Request};
 use waterline_types::replication_slot::{ReplicationSlot, SlotChange, SlotOwner, SlotPosition};
-use waterline_types::{ControlState, Error, ErrorKind, Record, Result};
+use waterline_types::{ControlState, Error, ErrorKind, Record, Result, error};
 
+use super::consumer;
 use crate::access::published::list_published_tables;
 use crate::ddl::locks::HeldLock;
 use crate::ddl::peers;
@@ -26,8 +27,10 @@ use crate::transaction::catalog::store::{self, Storage};
 
 pub const PLUGIN_NAME: &str = "pgoutput";
 /// The gateway releases the slot of a closed connection in the background, so the next connection waits this long for it.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The log leader invalidates a slot shortly after the truncation of its records.
+const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The session's temporary slots, while no command uses them.
 static TEMPORARY_SLOTS: BackendLocal<RefCell<BTreeMap<String, OwnedSlot>>> =
@@ -62,12 +65,14 @@ fn check_name(name: &str) {
     }
 }
 
-/// Waits for the open transactions that have written a published table, on all nodes, without blocking others. They may
-/// have written it before it was published.
+/// Waits for the open transactions that have written or altered a table of this database, on all nodes, without blocking
+/// others. A table that is published at their commit may have been unpublished or uncommitted when they wrote it.
 unsafe fn wait_for_writers() {
     progress::wait_for_schema(store::run_separately(|storage| block_on(storage.fetch_read_position())).schema_lsn);
+    // On a node that supports only cluster version 4, the database's barrier waits for nothing.
     let build_barrier = |oid: u32| HeldLock::for_barrier(oid.into()).with_mode(pg_sys::ShareLock);
-    let barriers: Vec<_> = list_published_tables().into_iter().map(build_barrier).collect();
+    let table_barriers = list_published_tables().into_iter().map(build_barrier);
+    let barriers = Vec::from_iter([HeldLock::for_database_barrier()].into_iter().chain(table_barriers));
     barriers.iter().for_each(|barrier| barrier.acquire());
     transaction::wait_for_deferred_commits();
     if peers::acquire_locks(&barriers) && peers::has_skipped_node() {
@@ -79,19 +84,40 @@ unsafe fn wait_for_writers() {
     }
 }
 
+/// Runs `operation`, which completes a change that cannot be rolled back. A cancellation would report that the change had no
+/// effect, so one that arrives meanwhile is discarded.
+pub unsafe fn run_uncancelable<T>(operation: impl FnOnce() -> T) -> T {
+    pg_sys::QueryCancelHoldoffCount += 1;
+    let result = operation();
+    pg_sys::QueryCancelPending = 0;
+    pg_sys::QueryCancelHoldoffCount -= 1;
+    result
+}
+
+/// The log may still commit a record whose submission has timed out.
+fn convert_submission_error(error: Error) -> Error {
+    match error.is_retryable() {
+        true => error!(OutcomeUnknown, "the outcome of the replication slot's change is unknown: {error}"),
+        false => error,
+    }
+}
+
 impl OwnedSlot {
     unsafe fn connect(name: &str) -> Self {
         check_privilege();
         prepare_side_effect(SideEffect::Unrepeatable);
         let pid = crate::session::get_client().map_or(pg_sys::MyProcPid, |client| client.session_number);
-        let mut storage = transaction::connect().or_raise();
+        let mut storage = consumer::connect_storage();
         let reply = block_on(storage.get_storage_mut().execute(Request::Feed(FeedRequest::CreateOwner { pid })));
         let Reply::SlotOwner(owner) = reply.or_raise() else { unreachable!("the gateway replies with an owner") };
         Self { storage, name: name.to_owned(), owner, state: ReplicationSlot::default() }
     }
 
     /// Replaces the slot by the result of `edit`, which must return its own result unchanged.
-    fn update_slot(&mut self, mut edit: impl FnMut(Option<ReplicationSlot>, &ControlState) -> Option<ReplicationSlot>) {
+    unsafe fn update_slot(
+        &mut self,
+        mut edit: impl FnMut(Option<ReplicationSlot>, &ControlState) -> Option<ReplicationSlot>,
+    ) {
         loop {
             let control = store::fetch_current_control_state(&mut self.storage).or_raise();
             // This ends the lease of the read position.
@@ -102,7 +128,14 @@ impl OwnedSlot {
             if slot == current_slot {
                 return;
             }
-            match self.submit_change(SlotChange::Put { name: self.name.clone(), slot, expected_version }) {
+            let change = SlotChange::Put { name: self.name.clone(), slot, expected_version };
+            pgrx::check_for_interrupts!();
+            // The gateway undoes a mere change of the owner after an error.
+            let result = match slot.is_some() == current_slot.is_some() {
+                true => self.submit_change(change),
+                false => run_uncancelable(|| self.submit_change(change)).map_err(convert_submission_error),
+            };
+            match result {
                 Err(error) if error.kind == ErrorKind::SerializationFailure => {}
                 result => return result.or_raise(),
             }
@@ -184,15 +217,56 @@ impl OwnedSlot {
         self.state.position
     }
 
-    pub fn advance_position(&mut self, position: SlotPosition) {
-        let change = SlotChange::Advance { name: self.name.clone(), owner: self.owner, position };
-        self.submit_change(change).unwrap_or_else(|error| self.raise_feed_error(error));
+    fn try_advance_position(&mut self, position: SlotPosition) -> Result<()> {
+        self.try_execute_request(FeedRequest::Advance { name: self.name.clone(), position })?;
         self.state.position = position;
+        Ok(())
     }
 
-    pub fn execute_request(&mut self, request: FeedRequest) -> Reply {
-        let result = block_on(self.storage.get_storage_mut().execute(Request::Feed(request)));
-        result.unwrap_or_else(|error| self.raise_feed_error(error))
+    pub fn advance_position(&mut self, position: SlotPosition) {
+        let result = self.try_advance_position(position).map_err(convert_submission_error);
+        result.unwrap_or_else(|error| self.raise_feed_error(error));
+    }
+
+    /// Advances and releases the slot for a call that is about to return the changes through `position`. Raises no error,
+    /// because that would discard the changes although the slot may advance.
+    pub unsafe fn consume_changes(mut self, position: SlotPosition) {
+        run_uncancelable(|| {
+            let Err(error) = self.try_advance_position(position) else { return self.release_slot() };
+            pgrx::warning!("replication slot \"{}\" may deliver these changes again: {error}", self.name);
+            // The gateway releases any other slot after it has repeated the advance.
+            if self.state.is_temporary {
+                self.release_slot();
+            }
+        });
+    }
+
+    fn try_execute_request(&mut self, request: FeedRequest) -> Result<Reply> {
+        block_on(self.storage.get_storage_mut().execute(Request::Feed(request)))
+    }
+
+    pub unsafe fn execute_request(&mut self, request: FeedRequest) -> Reply {
+        self.try_execute_request(request).unwrap_or_else(|error| {
+            if error.kind == ErrorKind::LogTruncated && !self.wait_for_invalidation() {
+                raise_error(error!(
+                    Unavailable,
+                    "no reachable log node has the changes of replication slot \"{}\"", self.name
+                ));
+            }
+            self.raise_feed_error(error)
+        })
+    }
+
+    /// Returns false if the slot stays valid, because a log node that has not answered may have its records.
+    unsafe fn wait_for_invalidation(&mut self) -> bool {
+        let deadline = Instant::now() + INVALIDATION_TIMEOUT;
+        loop {
+            self.update_slot(|current_slot, _| current_slot);
+            if self.state.is_invalidated || Instant::now() >= deadline {
+                return self.state.is_invalidated;
+            }
+            crate::ddl::wait_for_latch(POLL_INTERVAL);
+        }
     }
 
     fn raise_feed_error(&self, error: Error) -> ! {

@@ -13,6 +13,7 @@ use super::options::OutputOptions;
 use super::values::ColumnOutput;
 use super::wire::put_string;
 use crate::access::published::description::{Operations, PublishedRelation, QualifiedName, TableDescription};
+use crate::access::published::object_names::find_texts;
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::ffi::evaluate_filter;
 
@@ -130,7 +131,8 @@ impl OutputTable {
         self.read_values(row, &mut values);
         message.put_u16(self.published_positions.len() as u16);
         for position in self.published_positions.iter().map(|&position| usize::from(position)) {
-            self.columns[position].put_value(message, values[position]);
+            let texts = find_texts(&values[self.columns.len()..], position);
+            self.columns[position].put_value(message, values[position], texts);
         }
     }
 

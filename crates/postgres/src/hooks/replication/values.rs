@@ -6,11 +6,12 @@ use waterline_types::{RowReader, Value};
 
 use super::wire::{convert_text, put_counted_bytes};
 use crate::access::published::description::StoredColumn;
+use crate::access::published::object_names::{ValueTexts, format_with_search_path};
+use crate::pg::codec::ValueCodec;
 use crate::pg::codec::text_form::TextForm;
-use crate::pg::codec::{ValueCodec, ValueMemory};
 use crate::pg::error::OrRaise;
-use crate::pg::ffi::{allocate_zeroed, get_varlena_bytes};
-use crate::transaction::catalog::{FIRST_USER_OID, find_cached_row, get_form};
+use crate::pg::ffi::{allocate_zeroed, get_varlena_bytes, iter_oids};
+use crate::transaction::catalog::{FIRST_USER_OID, find_cached_row, get_form, to_string};
 
 /// Their stored text is their output under any settings.
 const VERBATIM_TYPES: [Oid; 5] =
@@ -20,7 +21,7 @@ enum Format {
     StoredText,
     /// Its values are stored as text, which is sent as it is if the type has since been changed or dropped.
     UserDefined(Oid),
-    Text(*mut pg_sys::FmgrInfo),
+    Text(Oid, *mut pg_sys::FmgrInfo),
     Binary(*mut pg_sys::FmgrInfo),
 }
 
@@ -44,7 +45,7 @@ unsafe fn select_format(type_oid: Oid, is_binary: bool) -> Format {
     match () {
         () if is_binary && definition.typsend != Oid::INVALID => Format::Binary(load_function(definition.typsend)),
         () if VERBATIM_TYPES.contains(&type_oid) => Format::StoredText,
-        () => Format::Text(load_function(definition.typoutput)),
+        () => Format::Text(type_oid, load_function(definition.typoutput)),
     }
 }
 
@@ -53,6 +54,21 @@ fn get_value_bytes(value: Value<'_>) -> &[u8] {
         Value::Bytes(bytes) | Value::Exceptional(bytes) => bytes,
         Value::Null | Value::Int(_) | Value::WideInt(_) => &[],
     }
+}
+
+/// Returns one of `texts` if DDL has since changed the output of `datum`, which is `None` if its type has changed.
+#[inline]
+unsafe fn select_recorded_text<'a>(
+    type_oid: Oid,
+    datum: Option<Datum>,
+    texts: Option<ValueTexts<'a>>,
+) -> Option<&'a [u8]> {
+    let texts = texts
+        .filter(|texts| datum.is_none_or(|datum| format_with_search_path(type_oid, datum, c"") != texts.qualified))?;
+    // The path of the role `waterline` begins with the extension's own schema.
+    let mut schemas = iter_oids(pg_sys::fetch_search_path(false)).map(|oid| to_string(pg_sys::get_namespace_name(oid)));
+    let is_public_first = schemas.find(|name| name != "waterline").is_some_and(|name| name == "public");
+    Some(if is_public_first { texts.public } else { texts.qualified })
 }
 
 impl ColumnOutput {
@@ -73,27 +89,30 @@ impl ColumnOutput {
     /// Returns `value` in the current memory context. Its type must be built in.
     #[inline]
     pub unsafe fn decode_value(&self, value: Value<'_>) -> Option<Datum> {
-        let next_byte = pg_sys::palloc(get_value_bytes(value).len() + 2 * ValueCodec::MAX_EXPANSION_BYTES).cast();
-        let mut memory = ValueMemory { next_byte, get_context: &mut || pg_sys::CurrentMemoryContext };
-        self.codec.as_ref().expect("the type is built in").decode(value, &mut memory)
+        self.codec.as_ref().expect("the type is built in").decode_in_current_context(value)
     }
 
+    /// `texts` are those that the writer has recorded, if the value names objects.
     #[inline]
-    pub unsafe fn put_value(&self, message: &mut Vec<u8>, value: Value<'_>) {
+    pub unsafe fn put_value(&self, message: &mut Vec<u8>, value: Value<'_>, texts: Option<ValueTexts<'_>>) {
         let decode_value = || self.decode_value(value).expect("the value is not null");
         let (kind, bytes) = match (&self.format, value) {
             (_, Value::Null) => return message.put_u8(b'n'),
             (Format::UserDefined(type_oid), _) => {
                 // A zero byte separates the text from an exceptional value's image.
                 let text = get_value_bytes(value).split(|&byte| byte == 0).next().unwrap_or_default();
-                let output = find_cached_row(pg_sys::SysCacheIdentifier::TYPEOID, *type_oid)
-                    .and_then(|_| TextForm::for_type(*type_oid).convert_to_output(text));
+                let datum = find_cached_row(pg_sys::SysCacheIdentifier::TYPEOID, *type_oid)
+                    .and_then(|_| TextForm::for_type(*type_oid).parse_if_unchanged(text));
+                let output = select_recorded_text(*type_oid, datum, texts)
+                    .or_else(|| datum.map(|datum| TextForm::for_type(*type_oid).format_output(datum)));
                 (b't', convert_text(output.unwrap_or(text)))
             }
             (Format::StoredText, _) => (b't', convert_text(get_value_bytes(value))),
-            (Format::Text(function), _) => {
-                let text = std::ffi::CStr::from_ptr(pg_sys::OutputFunctionCall(*function, decode_value()));
-                (b't', convert_text(text.to_bytes()))
+            (Format::Text(type_oid, function), _) => {
+                let datum = decode_value();
+                let format_output =
+                    || std::ffi::CStr::from_ptr(pg_sys::OutputFunctionCall(*function, datum)).to_bytes();
+                (b't', convert_text(select_recorded_text(*type_oid, Some(datum), texts).unwrap_or_else(format_output)))
             }
             (Format::Binary(function), _) => {
                 (b'b', get_varlena_bytes(pg_sys::SendFunctionCall(*function, decode_value()).into()))

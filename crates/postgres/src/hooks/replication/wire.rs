@@ -1,6 +1,7 @@
 //! The protocol messages of a replication connection, and the positions in them.
 
 use std::ffi::{CStr, c_int};
+use std::time::Duration;
 
 use bytes::BufMut;
 use pgrx::pg_sys::{self, Oid};
@@ -11,7 +12,8 @@ use crate::pg::ffi::call_guarded;
 
 unsafe extern "C-unwind" {
     fn waterline_put_message(tag: u8, body: *const u8, length: usize);
-    fn waterline_flush_messages();
+    fn waterline_try_flush_messages() -> c_int;
+    fn waterline_wait_for_socket(timeout_ms: c_int, waits_for_input: bool);
     fn waterline_poll_message(body: pg_sys::StringInfo) -> c_int;
 }
 
@@ -29,6 +31,11 @@ impl WalPosition {
     /// The start of the commit record, which follows every change.
     pub fn for_commit(lsn: Lsn) -> Self {
         Self(Self::for_record_end(lsn).0 - 1)
+    }
+
+    /// As in PostgreSQL, a slot's restart position is below the commit of the last confirmed transaction. Debezium requires that.
+    pub fn for_restart(lsn: Lsn) -> Self {
+        Self(Self::for_record_end(lsn).0.saturating_sub(2))
     }
 
     /// Unique among all transactions. As in PostgreSQL, it can be below the commit of an earlier one.
@@ -49,12 +56,20 @@ impl std::fmt::Display for WalPosition {
     }
 }
 
+/// Appends to the send buffer, and never waits for the client.
 pub unsafe fn put_message(tag: u8, body: &[u8]) {
     call_guarded!(waterline_put_message(tag, body.as_ptr(), body.len()));
 }
 
-pub unsafe fn flush_messages() {
-    call_guarded!(waterline_flush_messages());
+/// Sends what the socket accepts without a wait. Returns whether the send buffer is empty, or `None` if the connection is lost.
+pub unsafe fn try_flush_messages() -> Option<bool> {
+    let status = call_guarded!(waterline_try_flush_messages());
+    (status >= 0).then_some(status == 0)
+}
+
+/// Returns once the socket is writable, or readable if `waits_for_input`, or after a signal or `timeout`. Processes interrupts.
+pub unsafe fn wait_for_socket(timeout: Duration, waits_for_input: bool) {
+    call_guarded!(waterline_wait_for_socket(timeout.as_millis() as c_int, waits_for_input));
 }
 
 /// Returns the type and body of the client's next message, if it has arrived. The end of the input counts as Terminate.

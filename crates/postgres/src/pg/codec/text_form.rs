@@ -172,13 +172,23 @@ impl TextForm {
         })
     }
 
-    /// Returns the output of the value with the stored `text` under the session's settings, in the current memory context.
-    /// Returns `None` if `text` is no longer a value of the type.
-    pub unsafe fn convert_to_output<'a>(self, text: &[u8]) -> Option<&'a [u8]> {
-        let scopes = (CanonicalSettings::install(), FullStackScope::enter());
-        let datum = self.try_parse(text)?;
-        drop(scopes);
-        Some(CStr::from_ptr(pg_sys::OidOutputFunctionCall(self.output_function, datum)).to_bytes())
+    /// Returns the value of the stored `text` in the current memory context. Returns `None` if the type has been changed, so
+    /// that it rejects `text` or takes it for another value.
+    pub unsafe fn parse_if_unchanged(self, text: &[u8]) -> Option<Datum> {
+        let _scopes = (CanonicalSettings::install(), FullStackScope::enter());
+        self.try_parse(text).filter(|&datum| self.format_output(datum) == text)
+    }
+
+    /// Returns the output of `datum` under the current settings, in the current memory context.
+    pub unsafe fn format_output<'a>(self, datum: Datum) -> &'a [u8] {
+        CStr::from_ptr(pg_sys::OidOutputFunctionCall(self.output_function, datum)).to_bytes()
+    }
+
+    /// Like `format_output` under the canonical settings, but with the names of objects instead of their OIDs.
+    pub unsafe fn format_with_names<'a>(self, datum: Datum) -> &'a [u8] {
+        let _settings = CanonicalSettings::install();
+        IS_STORED_VALUE.set(false);
+        self.format_output(datum)
     }
 
     /// The canonical settings must be installed. An input function that can fail softly also sends no notices.

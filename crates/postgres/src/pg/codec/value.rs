@@ -198,6 +198,14 @@ impl ValueCodec {
         }
     }
 
+    /// Like `decode`, for a value without a row's memory.
+    #[inline]
+    pub unsafe fn decode_in_current_context(&self, value: Value<'_>) -> Option<Datum> {
+        let byte_count = if let Value::Bytes(bytes) | Value::Exceptional(bytes) = value { bytes.len() } else { 0 };
+        let next_byte = pg_sys::palloc(byte_count + 2 * Self::MAX_EXPANSION_BYTES).cast();
+        self.decode(value, &mut ValueMemory { next_byte, get_context: &mut || pg_sys::CurrentMemoryContext })
+    }
+
     /// Returns `None` for null.
     #[inline(always)]
     pub unsafe fn decode(&self, value: Value<'_>, memory: &mut ValueMemory<'_>) -> Option<Datum> {

@@ -1,0 +1,106 @@
+//! Records the names that values such as a `regclass` have at the moment of their change. Only their OIDs are stored.
+//!
+//! In the change list, the row of such a table is followed by three more values for each of them: its stored position and
+//! the two texts of [`ValueTexts`]. A reader that does not know them reads only the table's columns.
+
+use std::ffi::CStr;
+
+use pgrx::pg_sys::{self, Datum, Oid, Relation};
+use waterline_types::Value;
+
+use crate::pg::codec::ValueCodec;
+use crate::pg::codec::text_form::{TextForm, get_innermost_type};
+use crate::pg::ffi::{get_attributes, with_temporary_context};
+
+/// Their output functions look up names.
+const NAMING_TYPES: [Oid; 12] = [
+    pg_sys::ACLITEMOID,
+    pg_sys::REGCLASSOID,
+    pg_sys::REGCOLLATIONOID,
+    pg_sys::REGCONFIGOID,
+    pg_sys::REGDICTIONARYOID,
+    pg_sys::REGNAMESPACEOID,
+    pg_sys::REGOPERATOROID,
+    pg_sys::REGOPEROID,
+    pg_sys::REGPROCEDUREOID,
+    pg_sys::REGPROCOID,
+    pg_sys::REGROLEOID,
+    pg_sys::REGTYPEOID,
+];
+
+pub struct NamingColumn {
+    position: usize,
+    base_type: Oid,
+    codec: ValueCodec,
+}
+
+/// The output of a value at the moment of its change. The writer does not know the reader's `search_path`.
+#[derive(Clone, Copy)]
+pub struct ValueTexts<'a> {
+    /// Under an empty `search_path`.
+    pub qualified: &'a [u8],
+    /// Under the `search_path` `public`.
+    pub public: &'a [u8],
+}
+
+unsafe fn has_object_names(type_oid: Oid) -> bool {
+    let type_oid = get_innermost_type(type_oid);
+    match pg_sys::get_typtype(type_oid) as u8 {
+        pg_sys::TYPTYPE_MULTIRANGE => has_object_names(pg_sys::get_multirange_range(type_oid)),
+        pg_sys::TYPTYPE_COMPOSITE => get_attributes(pg_sys::lookup_rowtype_tupdesc_copy(type_oid, -1))
+            .iter()
+            .any(|attribute| !attribute.attisdropped && has_object_names(attribute.atttypid)),
+        _ => NAMING_TYPES.contains(&type_oid),
+    }
+}
+
+pub(super) unsafe fn list_naming_columns(table: Relation) -> Vec<NamingColumn> {
+    let attributes = get_attributes((*table).rd_att).iter().enumerate();
+    let attributes =
+        attributes.filter(|(_, attribute)| !attribute.attisdropped && has_object_names(attribute.atttypid));
+    let columns = attributes.map(|(position, attribute)| NamingColumn {
+        position,
+        base_type: pg_sys::getBaseType(attribute.atttypid),
+        codec: ValueCodec::for_type(attribute.atttypid, attribute.atttypmod),
+    });
+    columns.collect()
+}
+
+/// Returns the output of `datum` under `search_path` and otherwise fixed settings, in the current memory context.
+pub unsafe fn format_with_search_path<'a>(type_oid: Oid, datum: Datum, search_path: &CStr) -> &'a [u8] {
+    // After an error, the end of the transaction or subtransaction restores the setting.
+    let nesting_level = pg_sys::NewGUCNestLevel();
+    let (context, source) = (pg_sys::GucContext::PGC_USERSET, pg_sys::GucSource::PGC_S_SESSION);
+    let action = pg_sys::GucAction::GUC_ACTION_SAVE;
+    pg_sys::set_config_option(c"search_path".as_ptr(), search_path.as_ptr(), context, source, action, true, 0, false);
+    let text = TextForm::for_type(type_oid).format_with_names(datum);
+    pg_sys::AtEOXact_GUC(true, nesting_level);
+    text
+}
+
+/// Returns the row of `values`, which has every column of the table, followed by the texts of `columns`.
+pub(super) unsafe fn encode_row_with_names(columns: &[NamingColumn], values: &[Value<'_>]) -> Vec<u8> {
+    let mut row = Vec::new();
+    values.iter().for_each(|value| value.encode(&mut row));
+    with_temporary_context(|| {
+        for column in columns {
+            let Some(datum) = column.codec.decode_in_current_context(values[column.position]) else { continue };
+            Value::Int(column.position as i64).encode(&mut row);
+            for search_path in [c"", c"public"] {
+                Value::Bytes(format_with_search_path(column.base_type, datum, search_path)).encode(&mut row);
+            }
+        }
+    });
+    row
+}
+
+/// `appended_values` are those that follow the table's columns.
+#[inline]
+pub fn find_texts<'a>(appended_values: &[Value<'a>], position: usize) -> Option<ValueTexts<'a>> {
+    appended_values.chunks(3).find_map(|entry| match *entry {
+        [Value::Int(index), Value::Bytes(qualified), Value::Bytes(public)] if index == position as i64 => {
+            Some(ValueTexts { qualified, public })
+        }
+        _ => None,
+    })
+}
