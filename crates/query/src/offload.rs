@@ -22,7 +22,7 @@ use crate::statement::Statement;
 use crate::status::{convert_to_status, wrap_error};
 
 /// A server that cannot reach the log, the object store or the page servers reports that, so that the statement runs elsewhere.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Other statements, or clients that leave their results unread, can hold a queue for any time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -89,12 +89,6 @@ pub async fn wait_for_admission<T>(scope: &QueryScope, admission: impl Future<Ou
     tokio::time::timeout(ADMISSION_TIMEOUT, admission)
         .await
         .map_err(|_| wrap_error(error!(LimitExceeded, "the statement was not admitted within {ADMISSION_TIMEOUT:?}")))
-}
-
-/// Returns the node's problem if it lacks page servers that other nodes reach.
-pub async fn describe_partition(engine: &Engine) -> Option<String> {
-    let error = engine.snapshots.client.check_page_servers(RESPONSE_TIMEOUT).err()?;
-    engine.snapshots.client.describe_broken_links().await.map(|_| format!("{error}, although other nodes reach them"))
 }
 
 pub async fn open_catalog(engine: &Engine, request: &Arc<OffloadRequest>) -> Result<Catalog> {

@@ -42,9 +42,9 @@ def test_export_without_offload_control(cluster: Cluster) -> None:
 def test_cursors_share_the_limit(cluster: Cluster) -> None:
     """The limit holds one result, but not both."""
     with cluster.connect_postgres() as connection, connection.transaction():
-        connection.execute("SET LOCAL temp_file_limit = '45MB'")
+        connection.execute("SET LOCAL temp_file_limit = '45MB'; SET LOCAL waterline.offload_min_rows = 0")
         for name in ("first", "second"):
-            connection.execute(f"DECLARE {name} CURSOR FOR {EXPORT.replace('*', 'id, note')} OFFSET 0")
+            connection.execute(f"DECLARE {name} CURSOR FOR SELECT id, note FROM orders, generate_series(1, 1)")
             assert connection.execute(f"FETCH 1 FROM {name}").rowcount == 1
         assert [connection.execute(f"MOVE ALL IN {name}").rowcount for name in ("first", "second")] == [
             ROW_COUNT - 1

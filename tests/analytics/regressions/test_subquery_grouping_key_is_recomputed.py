@@ -65,3 +65,16 @@ def test_repeated_subquery_on_the_query_server(cluster: Cluster) -> None:
 def test_subquery_key_by_position_on_the_query_server(cluster: Cluster) -> None:
     sql = REPORT.format(key=KEYS["scalar"][0])
     assert Counter(cluster.query(sql, "query-server")) == Counter(cluster.query(sql))
+
+
+@pytest.mark.parametrize(
+    ("keys", "reason"),
+    [
+        (f"{KEYS['in'][0]}, region", "a subquery in a grouping set"),
+        ("1 + 1, region", "a constant in a grouping set"),
+        ("id + region, id + region + 1", "computed from another"),
+    ],
+)
+def test_compute_node_does_not_rely_on_a_refusal(cluster: Cluster, keys: str, reason: str) -> None:
+    """A query server of the previous release accepts some of these statements."""
+    assert reason in str(cluster.query(f"EXPLAIN SELECT count(*) FROM orders GROUP BY ROLLUP ({keys})"))

@@ -85,7 +85,11 @@ impl Deparser {
             NodeTag::T_CaseTestExpr => self.case_operand.clone().map_or_else(|| refuse("the operand of CASE"), Ok),
             NodeTag::T_Aggref => self.deparse_aggregate(&*node.cast()),
             NodeTag::T_WindowFunc => self.deparse_window_function(&*node.cast()),
-            NodeTag::T_SubLink => self.deparse_sublink(&*node.cast()),
+            NodeTag::T_SubLink => {
+                let sql =
+                    self.sublink_texts.get(&node).cloned().map_or_else(|| self.deparse_sublink(&*node.cast()), Ok)?;
+                Ok(self.sublink_texts.entry(node).or_insert(sql).clone())
+            }
             NodeTag::T_CoalesceExpr => self.deparse_call("COALESCE", (*node.cast::<pg_sys::CoalesceExpr>()).args),
             NodeTag::T_GroupingFunc if (*node.cast::<pg_sys::GroupingFunc>()).agglevelsup == 0 => {
                 self.deparse_call("GROUPING", (*node.cast::<pg_sys::GroupingFunc>()).args)

@@ -3,27 +3,62 @@
 //! PostgreSQL identifies a key by reference. The SQL repeats its expression at each use, and a query server matches the copies
 //! by value. A key is therefore sent only if all its copies are equal, and if no other expression can be taken for it.
 
-use pgrx::pg_sys::{self, List, Node, NodeTag, Query, SortGroupClause};
+use std::ffi::c_void;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, List, Node, NodeTag, Query, RangeTblEntry, SortGroupClause};
 
 use super::allowlist::{self, refuse};
-use super::query::{Deparser, format_clause};
+use super::query::{Deparser, format_clause, get_range_entry};
 use super::{Result, parameters};
 use crate::pg::ffi;
+
+/// Returns whether `node` has a subquery whose result can depend on the order of its rows.
+#[pg_guard]
+unsafe extern "C-unwind" fn depends_on_row_order(node: *mut Node, context: *mut c_void) -> bool {
+    if node.as_ref().is_none_or(|node| node.type_ != NodeTag::T_Query) {
+        return pg_sys::expression_tree_walker(node, Some(depends_on_row_order), context);
+    }
+    let query = &*node.cast::<Query>();
+    let reads_common_table =
+        ffi::iter_pointers::<RangeTblEntry>(query.rtable).any(|entry| (*entry).rtekind == pg_sys::RTEKind::RTE_CTE);
+    let has_limit = !query.limitCount.is_null() || !query.limitOffset.is_null();
+    has_limit
+        || query.hasDistinctOn
+        || query.hasWindowFuncs
+        || reads_common_table
+        || pg_sys::query_tree_walker(node.cast(), Some(depends_on_row_order), context, 0)
+}
+
+unsafe fn has_subquery(node: *mut Node) -> bool {
+    unsafe extern "C-unwind" {
+        fn checkExprHasSubLink(node: *mut Node) -> bool;
+    }
+    ffi::call_guarded!(checkExprHasSubLink(node))
+}
 
 impl Deparser {
     /// Deparses an expression that the SQL may contain several times. A query server runs each copy of a subquery separately.
     pub unsafe fn deparse_repeatable(&mut self, node: *mut Node) -> Result<String> {
-        unsafe extern "C-unwind" {
-            fn checkExprHasSubLink(node: *mut Node) -> bool;
-        }
-        if ffi::call_guarded!(checkExprHasSubLink(node)) {
-            return refuse("a subquery in a key or in the operand of CASE");
+        if depends_on_row_order(node, std::ptr::null_mut()) {
+            return refuse("a subquery that may depend on the order of rows, in a key or in the operand of CASE,");
         }
         self.deparse_expression(node)
     }
 
+    /// The target of a grouping key is a column of the `RTE_GROUP` entry, which has the expression.
     unsafe fn get_key_expression(&self, reference: pg_sys::Index) -> *mut Node {
-        (*pg_sys::get_sortgroupref_tle(reference, self.get_current_query().targetList)).expr.cast()
+        let query = self.get_current_query();
+        let expression = (*pg_sys::get_sortgroupref_tle(reference, query.targetList)).expr.cast::<Node>();
+        if (*expression).type_ == NodeTag::T_Var
+            && let column = &*expression.cast::<pg_sys::Var>()
+            && column.varlevelsup == 0
+            && let entry = get_range_entry(query.rtable, column.varno)
+            && entry.rtekind == pg_sys::RTEKind::RTE_GROUP
+        {
+            return ffi::iter_pointers(entry.groupexprs).nth(column.varattno as usize - 1).expect("the key exists");
+        }
+        expression
     }
 
     /// Deparses the keys of GROUP BY, DISTINCT or PARTITION BY.
@@ -70,6 +105,8 @@ impl Deparser {
             let contains_key = |shape: &String| *shape != shapes[index] && shape.contains(&shapes[index]);
             if parameters::is_parameter(expression) {
                 return refuse("a constant in a grouping set");
+            } else if has_subquery(expression) {
+                return refuse("a subquery in a grouping set");
             } else if templates[..index].iter().any(may_be_equal) {
                 return refuse("a pair of equivalent keys in grouping sets");
             } else if (*expression).type_ != NodeTag::T_Var && shapes.iter().any(contains_key) {

@@ -38,6 +38,8 @@ pub struct Deparser {
     pub parameters: Vec<*mut Node>,
     /// The operand of the innermost `CASE operand WHEN`.
     pub case_operand: Option<String>,
+    /// The SQL of each `SubLink`. A query server recognizes the calls of one window by the text of its keys, aliases included.
+    pub sublink_texts: HashMap<*mut Node, String>,
     pub has_enums: bool,
     pub expression_depth: usize,
     /// The `RTEPermissionInfo` of each relation.
