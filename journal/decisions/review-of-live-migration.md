@@ -21,8 +21,3 @@ Each has a serial key and one row. These are single runs of a development build,
 | The copy | 55 s |
 | `verify` | 10 s |
 | `cutover` | 7.8 s, above the target of 5 s |
-
-## Open
-
-- A write to the source after the cutover's last marker is not detected, unless the cutover is repeated and the slot still has it.
-- A partition that was created after its parent's NOT VALID check has a valid copy of it in the source, and a NOT VALID one in the target.

@@ -5,6 +5,8 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use pg_query::protobuf::Token;
 
+use crate::settings::quote_literal;
+
 const HEADER_PREFIX: &str = "-- Name: ";
 /// Newer minor versions keep this option in every column, and their own `pg_dump` omits it.
 const INTERNAL_OPTION: &str = "pg_attver";
@@ -13,15 +15,28 @@ const INTERNAL_OPTION: &str = "pg_attver";
 pub struct DumpEntry {
     /// Such as `TABLE public.orders`.
     pub description: String,
-    pub statements: String,
+    /// `None` for an object that no user's expression belongs to, such as an extension.
+    owner_name: Option<String>,
+    statements: String,
 }
 
-fn describe_object(header: &str) -> String {
-    let (name, fields) = header.split_once("; Type: ").unwrap_or((header, ""));
-    let (kind, fields) = fields.split_once("; Schema: ").unwrap_or((fields, "-"));
-    match fields.split("; Owner: ").next() {
-        None | Some("-") => format!("{kind} {name}"),
-        Some(schema) => format!("{kind} {schema}.{name}"),
+impl DumpEntry {
+    fn from_header(header: &str) -> Self {
+        // The earlier fields may contain any text.
+        let (header, owner_name) = header.rsplit_once("; Owner: ").unwrap_or((header, "-"));
+        let (name, fields) = header.split_once("; Type: ").unwrap_or((header, ""));
+        let description = match fields.split_once("; Schema: ").unwrap_or((fields, "-")) {
+            (kind, "-") => format!("{kind} {name}"),
+            (kind, schema) => format!("{kind} {schema}.{name}"),
+        };
+        let owner_name = (!matches!(owner_name, "" | "-")).then(|| owner_name.to_owned());
+        Self { description, owner_name, statements: String::new() }
+    }
+
+    /// Returns a script that creates the object, and evaluates its expressions only as its owner.
+    pub fn format_script(&self) -> String {
+        let role_name = quote_literal(self.owner_name.as_deref().unwrap_or_default());
+        format!("SET waterline.expression_role = {role_name};\n{}RESET ALL;\n", self.statements)
     }
 }
 
@@ -42,13 +57,13 @@ fn format_statement(dump: &str, tokens: &[Range<usize>]) -> String {
 
 /// Returns an entry for each object, after one for the session's settings.
 pub fn split_dump(dump: &str) -> Result<Vec<DumpEntry>> {
-    let mut entries = vec![DumpEntry { description: "session settings".to_owned(), statements: String::new() }];
+    let mut entries = vec![DumpEntry::from_header("settings; Type: session")];
     let mut statement_tokens = Vec::new();
     for token in pg_query::scan_tokens(dump).context("the output of pg_dump is not SQL")? {
         let range = token.start as usize..token.end as usize;
         if token.token == Token::SqlComment as i32 {
             if let Some(header) = dump[range].strip_prefix(HEADER_PREFIX) {
-                entries.push(DumpEntry { description: describe_object(header), statements: String::new() });
+                entries.push(DumpEntry::from_header(header));
             }
             continue;
         }
@@ -64,6 +79,6 @@ pub fn split_dump(dump: &str) -> Result<Vec<DumpEntry>> {
     Ok(entries)
 }
 
-pub fn join_statements(entries: &[DumpEntry]) -> String {
-    String::from_iter(entries.iter().map(|entry| entry.statements.as_str()))
+pub fn join_scripts(entries: &[DumpEntry]) -> String {
+    String::from_iter(entries.iter().map(DumpEntry::format_script))
 }

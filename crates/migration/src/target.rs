@@ -15,11 +15,11 @@ use crate::tls::create_tls_connector;
 use crate::{MINIMAL_OPTIONS, SESSION_OPTIONS};
 
 const TARGET_OPTIONS: &str = "-c session_replication_role=replica -c event_triggers=off -c transaction_timeout=0 \
-    -c waterline.enable_speculation=off -c waterline.enable_executor_reuse=off";
+    -c check_function_bodies=off -c waterline.enable_speculation=off -c waterline.enable_executor_reuse=off";
 /// Objects that a dump gives no owner, such as extensions, then belong to the bootstrap superuser.
 const SET_ROLE: &str = "SELECT set_config('role', pg_get_userbyid(10), false)";
-/// A node of an earlier release would accept the setting as a placeholder, and run owners' functions as the superuser.
-const HAS_RESTRICTED_ROLE: &str = "SELECT current_setting('waterline.restricted_role', true) IS NOT NULL";
+/// A node of an earlier release would accept the role settings as placeholders, and run owners' functions as the superuser.
+const HAS_ROLE_SETTINGS: &str = "SELECT current_setting('waterline.expression_role', true) IS NOT NULL";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub const INVALID_CATALOG_NAME: &str = "3D000";
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
@@ -70,7 +70,7 @@ impl TargetDatabase {
             let socket_task = tokio::spawn(socket).abort_handle();
             let connection = Connection { client, socket_task, database: self.clone(), address: address.clone() };
             connection.client.batch_execute(SET_ROLE).await?;
-            let is_upgraded: bool = connection.client.query_one(HAS_RESTRICTED_ROLE, &[]).await?.get(0);
+            let is_upgraded: bool = connection.client.query_one(HAS_ROLE_SETTINGS, &[]).await?.get(0);
             ensure!(is_upgraded, "it runs an earlier release; upgrade it");
             anyhow::Ok(connection)
         };

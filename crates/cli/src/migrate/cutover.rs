@@ -17,6 +17,7 @@ use waterline_types::fail_points::pause_if_enabled;
 use super::continuity::check_stream_continuity;
 use super::copy::require_finished_copy;
 use super::preparation::REMOVE_PROGRESS_SCHEMA;
+use super::report::OBJECT_NOT_IN_PREREQUISITE_STATE;
 use super::snapshot::release_snapshots;
 use super::state::{COMMAND_LOCK, CUTOVER_FILE, Migration, PLAN_FILE};
 use super::verify::{begin_transactions, compare_tables, verify_rewritten_tables};
@@ -24,7 +25,6 @@ use super::worker::{ApplyGuard, spawn_dependent_process, start_worker, stop_work
 
 /// The source must commit no change for at least this long.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(500);
-const OBJECT_NOT_IN_PREREQUISITE_STATE: &str = "55000";
 const OPEN_WRITERS_QUERY: &str = "
 SELECT string_agg(name, ', ') FROM (
     SELECT 'process ' || pid FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL AND usesysid IS NOT NULL

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use waterline_migration::apply::format_progress_schema;
-use waterline_migration::dump::{join_statements, split_dump};
+use waterline_migration::dump::{join_scripts, split_dump};
 use waterline_migration::settings::quote_literal;
 use waterline_migration::target::INVALID_CATALOG_NAME;
 use waterline_migration::{PermanentError, get_sqlstate};
@@ -63,7 +63,7 @@ pub async fn prepare_databases(migration: &Migration) -> Result<()> {
         "{} COMMENT ON SCHEMA waterline_migration IS '{}';\n{}{}\n{SUSPEND_OBJECTS}",
         format_progress_schema(plan.job_count)?,
         plan.slot_name,
-        join_statements(&split_dump(&plan.schema_dump)?),
+        join_scripts(&split_dump(&plan.schema_dump)?),
         String::from_iter(plan.database_settings.iter().map(format_setting))
     );
     // With a separate COMMIT, the script of a killed worker is rolled back.

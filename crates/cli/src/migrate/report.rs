@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
-use waterline_migration::dump::{join_statements, split_dump};
+use waterline_migration::dump::{join_scripts, split_dump};
 use waterline_migration::target::{Connection, INVALID_CATALOG_NAME};
 use waterline_migration::{get_sqlstate, is_permanent};
 
@@ -18,12 +18,18 @@ SELECT oid::regclass::text FROM pg_class WHERE oid >= 16384 AND relkind IN ('r',
     AND relnamespace::regnamespace::text <> 'waterline' LIMIT 1";
 /// After an error, each of the transaction's objects is restored separately.
 const OBJECTS_PER_TRANSACTION: usize = 200;
+pub const OBJECT_NOT_IN_PREREQUISITE_STATE: &str = "55000";
 const MAINTENANCE_DATABASE: &str = "template1";
 
 #[derive(Deserialize)]
 pub struct Finding {
     pub is_refusal: bool,
     pub message: String,
+}
+
+/// Nothing else uses the scratch database, so an object's wrong state follows from an earlier refusal.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    is_permanent(error) || get_sqlstate(error) == Some(OBJECT_NOT_IN_PREREQUISITE_STATE)
 }
 
 pub async fn open_maintenance_connection(migration: &Migration) -> Result<Connection> {
@@ -38,7 +44,7 @@ async fn try_schema(migration: &Migration) -> Result<(Vec<Finding>, Vec<String>)
     let drop_statement = format!("DROP DATABASE IF EXISTS {name} (FORCE)");
     let (mut refusals, mut causes) = (Vec::new(), HashSet::new());
     let mut record_result = |object: &str, result: Result<()>| match result {
-        Err(error) if is_permanent(&error) => {
+        Err(error) if is_refusal(&error) => {
             let cause = error.root_cause().to_string().replace('\n', " ");
             if get_sqlstate(&error) == Some("0A000") || causes.insert(cause.clone()) {
                 refusals.push(format!("{object}: {}", cause.trim_start_matches("ERROR: ")));
@@ -55,10 +61,10 @@ async fn try_schema(migration: &Migration) -> Result<(Vec<Finding>, Vec<String>)
     }
     let connection = migration.target.with_name(&name).open_connection().await?;
     for entries in split_dump(&migration.plan.schema_dump)?.chunks(OBJECTS_PER_TRANSACTION) {
-        match connection.execute_script(&join_statements(entries)).await {
-            Err(error) if is_permanent(&error) => {
+        match connection.execute_script(&join_scripts(entries)).await {
+            Err(error) if is_refusal(&error) => {
                 for entry in entries {
-                    record_result(&entry.description, connection.execute_script(&entry.statements).await)?;
+                    record_result(&entry.description, connection.execute_script(&entry.format_script()).await)?;
                 }
             }
             result => result?,

@@ -1,5 +1,6 @@
 //! The top layer: loads the extension, and installs the hooks of all layers in order.
 
+mod expression_role;
 pub mod functions;
 mod inverted_costs;
 mod offload;
@@ -48,4 +49,5 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     session::initialize();
     replication::install_hooks();
     restricted_role::define_settings();
+    expression_role::define_settings();
 }

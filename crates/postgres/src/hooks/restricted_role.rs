@@ -1,6 +1,6 @@
 //! `waterline.restricted_role`: a superuser's session reads and writes a table as its owner, as a subscription's worker does.
 //!
-//! Invariant: while the setting names a role, planning, execution, COPY, TRUNCATE and ALTER TABLE run as that role in a
+//! Invariant: while the setting names a role, planning, execution, COPY and TRUNCATE run as that role in a
 //! security-restricted operation, and their changes of settings are undone. So an expression of the table can neither
 //! return to the session's user nor affect a later statement. Parse analysis and parameter input are not covered.
 
@@ -119,7 +119,7 @@ unsafe extern "C-unwind" fn run_utility(
     let run_statement =
         || call_guarded!(hook(plan, text, is_read_only, context, parameters, environment, destination, completion));
     match (*(*plan).utilityStmt).type_ {
-        NodeTag::T_CopyStmt | NodeTag::T_TruncateStmt | NodeTag::T_AlterTableStmt => run_restricted(run_statement),
+        NodeTag::T_CopyStmt | NodeTag::T_TruncateStmt => run_restricted(run_statement),
         _ => run_statement(),
     }
 }

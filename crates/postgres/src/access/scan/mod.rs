@@ -2,6 +2,7 @@
 
 mod batch_locks;
 mod early_errors;
+mod early_filter;
 mod filters;
 mod index_union;
 mod input_lookahead;
@@ -74,6 +75,7 @@ struct Pass {
     codec: Rc<RowCodec>,
     hints: ScanHints,
     lookahead: Option<Lookahead>,
+    is_filtered_early: bool,
     /// The key of the row that the scan is on. Kept only if another pass can follow.
     current_key: Option<Vec<u8>>,
     /// When one gets its value, another pass continues with more column ranges.
@@ -193,7 +195,8 @@ impl SlotScan {
         {
             (*probes).answer_probe(hints.join, hints.node, &*index, &mut reader);
         }
-        Pass { reader, codec, hints, lookahead, current_key: None, pending_parameters }
+        let is_filtered_early = is_long && early_filter::can_filter_early(&hints);
+        Pass { reader, codec, hints, lookahead, is_filtered_early, current_key: None, pending_parameters }
     }
 
     /// Stores the next row in `slot`, or clears it and returns false at the end.
@@ -242,6 +245,11 @@ impl SlotScan {
         let next_row = loop {
             match pass.reader.next_row() {
                 Some((_, row)) if !is_selected(row.key) => {}
+                Some((_, row))
+                    if pass.is_filtered_early && {
+                        slot::store_row(slot, &pass.codec, row, handle::get_placeholder(0));
+                        !early_filter::passes_filter(&pass.hints, slot)
+                    } => {}
                 next_row => break next_row,
             }
         };
