@@ -27,6 +27,7 @@
 
 pub mod apply;
 pub mod locks;
+mod owners;
 pub mod past_queries;
 pub mod peers;
 mod publish;

@@ -16,10 +16,10 @@ use waterline_types::{Lsn, Record, Result, error};
 
 use super::{build_checks, descriptor_upgrade, fixed_catalog};
 use crate::ddl::peers::{liveness, nodes};
-use crate::ddl::statements::databases::TEMPLATE0_OID;
+use crate::ddl::statements::databases::{self, TEMPLATE0_OID};
 use crate::ddl::{apply, locks};
 use crate::transaction::catalog::shared::{get_state, request_rebuild};
-use crate::transaction::catalog::store::{self, HistoryEntry, try_run_separately};
+use crate::transaction::catalog::store::{self, try_run_separately};
 use crate::transaction::catalog::{object_ids, progress};
 use crate::transaction::gateway;
 
@@ -39,6 +39,8 @@ enum TaskKind {
     Load,
     ApplyHistory,
     UpgradeDescriptors,
+    /// Completes `databases::defer_template_drop`.
+    DropTemplate,
 }
 
 #[derive(Clone, Copy)]
@@ -232,6 +234,10 @@ impl Launcher {
                 return Err(error!(Unavailable, "the catalog of database {database} was not loaded"));
             }
         }
+        // A template that is left is invalid, so nobody can use it.
+        if let Some(database) = run_in_transaction(|| databases::find_database_for_template_drop()) {
+            self.run_worker(Task { database, kind: TaskKind::DropTemplate, lsn, version: head.version })?;
+        }
         // No worker has run if every object was dropped.
         get_state().advance(head.version, Lsn::ZERO);
         get_state().mark_visible(head.version, Lsn::ZERO);
@@ -333,14 +339,19 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
             run_in_transaction(|| store::run_separately(|storage| descriptor_upgrade::upgrade_descriptors(storage)));
         return get_state().has_upgraded_descriptors.store(is_done, Ordering::SeqCst);
     }
+    if task.kind == TaskKind::DropTemplate {
+        return run_in_transaction(|| {
+            databases::drop_local_database(TEMPLATE0_OID.into());
+            progress::advance_at_commit(task.version, Lsn::ZERO);
+        });
+    }
     if task.kind == TaskKind::Load {
         return run_in_transaction(|| {
             let rows = store::run_separately(|storage| {
                 lease_fixed_position(storage)?;
                 store::scan_database(storage, task.database, task.lsn)
             });
-            let changes = rows.into_iter().map(|(_, row)| row.change).collect();
-            apply::apply_changes(&HistoryEntry { changes, ..HistoryEntry::default() });
+            apply::load_rows(task.database, rows.into_iter().map(|(_, row)| row.change).collect());
             progress::advance_at_commit(task.version, Lsn::ZERO);
         });
     }

@@ -6,6 +6,7 @@ pub mod fixed_catalog;
 pub mod launcher;
 pub mod lease_checks;
 pub mod memberships;
+mod repairs;
 pub mod sql_types;
 pub mod temporary_children;
 pub mod temporary_dependents;
@@ -21,6 +22,7 @@ use waterline_types::{Lsn, error};
 
 use crate::ddl::locks::APPLY_LOCK;
 use crate::ddl::locks::order::acquire_locks;
+use crate::ddl::publish::builtin_objects::keep_local_columns;
 use crate::ddl::statements::databases;
 use crate::ddl::statements::type_changes::check_temporary_values;
 use crate::ddl::statistics;
@@ -51,6 +53,16 @@ pub unsafe fn apply_entry(version: u64, lsn: Lsn, is_last_at_lsn: bool) -> bool 
     true
 }
 
+/// Writes the stored rows of `database`, or of the shared catalogs if it is 0, into the catalog of a new node.
+pub unsafe fn load_rows(database: u32, changes: Vec<RowChange>) {
+    let mut changes = repairs::repair_stored_rows(changes);
+    databases::defer_template_drop(&mut changes);
+    apply_changes(&HistoryEntry { changes, ..HistoryEntry::default() });
+    if database != 0 {
+        repairs::delete_orphaned_rows();
+    }
+}
+
 pub unsafe fn apply_changes(entry: &HistoryEntry) {
     acquire_locks(entry.locks.clone(), &[], false);
     pg_sys::AcceptInvalidationMessages();
@@ -70,6 +82,9 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
     let mut new_sequences = Vec::new();
     for changes in entry.changes.chunk_by(|left, right| left.catalog == right.catalog) {
         with_temporary_context(|| apply_to_catalog(changes, &mut new_sequences));
+    }
+    for changes in entry.changes.chunk_by(|left, right| left.catalog == right.catalog) {
+        with_temporary_context(|| updates_in_place::set_hint_flags(changes));
     }
     entry.updates_in_place.iter().for_each(|update| update.apply_to_catalog());
     pg_sys::CommandCounterIncrement();
@@ -96,8 +111,14 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
     let (mut old_tuples, mut new_tuples) = (Vec::new(), Vec::new());
     for change in changes {
         pgrx::check_for_interrupts!();
-        let tuple = change.to_tuple();
+        let mut tuple = change.to_tuple();
+        if catalog.oid == catalog::DATABASE && !change.is_deleted {
+            tuple = databases::replace_missing_locales(&catalog, tuple);
+        }
         if catalog.oid == catalog::CLASS {
+            if !change.is_deleted {
+                updates_in_place::clear_transaction_ids(get_form(tuple));
+            }
             // GRANT takes no lock on its relation. This one makes it wait, and then read the new row. It also keeps
             // CREATE INDEX from setting a flag in place after the row is read below.
             for row in catalog.find_rows(tuple) {
@@ -108,6 +129,7 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
         match (catalog.oid, local_tuples.first().filter(|_| !change.is_deleted)) {
             (catalog::CLASS, Some(&old_tuple)) if catalog.get_object_oid(tuple) < FIRST_USER_OID => {
                 keep_local_columns(get_form(old_tuple), get_form(tuple));
+                keep_hint_flags(get_form(old_tuple), get_form(tuple));
             }
             (catalog::CLASS, Some(&old_tuple)) => keep_hint_flags(get_form(old_tuple), get_form(tuple)),
             (catalog::ATTRIBUTE, Some(&old_tuple)) => check_temporary_values(get_form(old_tuple), get_form(tuple)),
@@ -157,12 +179,6 @@ unsafe fn set_login_trigger_flag() {
         }
     }
     pg_sys::CommandCounterIncrement();
-}
-
-/// Only the privileges of a system relation are replicated, and they follow the fixed-width columns.
-unsafe fn keep_local_columns(old: &FormData_pg_class, new: &mut FormData_pg_class) {
-    let fixed_bytes = std::mem::offset_of!(FormData_pg_class, relminmxid) + size_of_val(&old.relminmxid);
-    std::ptr::from_mut(new).cast::<u8>().copy_from(std::ptr::from_ref(old).cast(), fixed_bytes);
 }
 
 /// Creates and drops the local files of relations, which PostgreSQL expects although they hold no rows. A file may

@@ -48,6 +48,7 @@ pub enum ObjectChange {
     RenameInChildren,
     /// A change of a composite type without CASCADE.
     AlterTypeRestrict,
+    /// No column may store the type, which is a domain or the row type of a table whose rows change.
     ValidateDomain,
     DropRole,
 }
@@ -245,7 +246,9 @@ unsafe fn check_objects(changes: &[(CatalogObject, ObjectChange)], request_index
             ObjectChange::RenameInChildren => _ = lock_children(),
             ObjectChange::AlterTypeRestrict => refuse_for(lock_children(), "2BP01", "alter"),
             ObjectChange::ValidateDomain => {
-                refuse_for(select_tables(list_temporary_users(object.oid.into())), "0A000", "validate")
+                let is_domain = pg_sys::get_typtype(object.oid.into()) as u8 == pg_sys::TYPTYPE_DOMAIN;
+                let action = if is_domain { "validate" } else { "alter" };
+                refuse_for(select_tables(list_temporary_users(object.oid.into())), "0A000", action)
             }
             ObjectChange::DropRole => temporary_owners::check_role_is_unused(object.oid),
         }

@@ -8,17 +8,38 @@ use std::collections::BTreeSet;
 use pgrx::pg_sys::{self, Oid};
 
 use crate::ddl::locks::{self, HeldLock};
-use crate::pg::ffi::get_attributes;
+use crate::ddl::publish::capture::{CapturedCatalog, RowState};
+use crate::pg::ffi::{call_guarded, get_attributes};
 use crate::pg::local::BackendLocal;
-use crate::transaction::catalog::{self, FIRST_USER_OID, OpenRelation};
+use crate::transaction::catalog::{self, DependencyForm, FIRST_USER_OID, OpenRelation};
 
-/// The catalogs and OIDs of the created or altered objects whose dependencies have not been read yet.
-static CHANGED_OBJECTS: BackendLocal<RefCell<Vec<(Oid, Oid)>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// The catalogs, OIDs and column numbers of the created or altered objects whose dependencies have not been read yet.
+static CHANGED_OBJECTS: BackendLocal<RefCell<Vec<(Oid, Oid, i32)>>> = BackendLocal::new(RefCell::new(Vec::new()));
 /// DML takes weak locks on relations too, which stay on their node.
 static REFERENCED_RELATIONS: BackendLocal<RefCell<BTreeSet<u32>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
 
-pub fn record_changed_object(catalog: Oid, object: Oid) {
-    CHANGED_OBJECTS.borrow_mut().push((catalog, object));
+unsafe extern "C-unwind" {
+    fn GetAttrDefaultOid(table: Oid, column: i16) -> Oid;
+}
+
+pub fn record_changed_object(catalog: Oid, object: Oid, column: i32) {
+    CHANGED_OBJECTS.borrow_mut().push((catalog, object, column));
+}
+
+/// Adds the dependencies of the objects that PostgreSQL has not reported. A conflicting statement of another node then restarts.
+pub unsafe fn record_captured_dependencies(captured: &[CapturedCatalog]) {
+    let rows = captured.iter().filter(|each| each.catalog.oid == catalog::DEPEND).flat_map(|each| &each.rows);
+    rows.filter(|row| row.state == RowState::Inserted).for_each(|row| record_dependency(catalog::get_form(row.tuple)));
+}
+
+unsafe fn record_dependency(dependency: &DependencyForm) {
+    let relation = match dependency.refclassid {
+        pg_sys::RelationRelationId => dependency.refobjid,
+        // A typed table depends on its type, but locks the type's relation.
+        pg_sys::TypeRelationId => pg_sys::get_typ_typrelid(dependency.refobjid),
+        _ => return,
+    };
+    REFERENCED_RELATIONS.borrow_mut().insert(relation.into());
 }
 
 pub fn end_transaction() {
@@ -27,22 +48,23 @@ pub fn end_transaction() {
 }
 
 pub unsafe fn list_locks() -> Vec<HeldLock> {
-    for (catalog_oid, object) in CHANGED_OBJECTS.take() {
+    for (catalog_oid, mut object, column) in CHANGED_OBJECTS.take() {
+        // PostgreSQL reports a default by its table and column.
+        if catalog_oid.to_u32() == catalog::ATTRIBUTE_DEFAULT {
+            object = call_guarded!(GetAttrDefaultOid(object, column as i16));
+        }
         if catalog_oid == pg_sys::RelationRelationId
             && pg_sys::CheckRelationOidLockedByMe(object, pg_sys::AccessExclusiveLock as i32, false)
             && let Some(relation) = OpenRelation::try_open(object, pg_sys::NoLock)
         {
             lock_stored_types(relation.0);
         }
-        for dependency in catalog::list_dependencies(catalog_oid, object) {
-            if dependency.refclassid == pg_sys::RelationRelationId {
-                REFERENCED_RELATIONS.borrow_mut().insert(dependency.refobjid.into());
-            }
-        }
+        catalog::list_dependencies(catalog_oid, object).iter().for_each(|dependency| record_dependency(dependency));
     }
     let mut locks = locks::list_dml_locks();
     locks.retain(|lock| lock.get_relation_oid().is_none_or(|oid| REFERENCED_RELATIONS.borrow().contains(&oid)));
-    locks.retain(|lock| lock.is_visible_to_peers());
+    // Each lock matters where that of the object's DROP does, which includes built-in views.
+    locks.retain(|lock| lock.with_mode(pg_sys::AccessExclusiveLock).is_visible_to_peers());
     locks
 }
 

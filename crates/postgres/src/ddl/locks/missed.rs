@@ -12,6 +12,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pgrx::pg_sys;
@@ -137,8 +138,17 @@ unsafe fn store_locks(locks: &[HeldLock], wait_policy: WaitPolicy) {
 pub(super) unsafe fn store_ddl_locks(locks: &[HeldLock], wait_policy: WaitPolicy) {
     let locks = list_new_locks(locks.iter().copied());
     let has_excluded_writers = STORED_LOCKS.borrow().iter().any(HeldLock::excludes_writers);
+    let excludes_writers = locks.iter().any(HeldLock::excludes_writers);
+    if excludes_writers {
+        // This precedes the locks in storage, for which a transaction of such a node would wait while it holds its local lock.
+        peers::add_returned_nodes(match wait_policy {
+            WaitPolicy::Block => Duration::MAX,
+            WaitPolicy::Timeout(timeout) => timeout,
+            _ => Duration::ZERO,
+        });
+    }
     store_locks(&locks, wait_policy);
-    if !locks.iter().any(HeldLock::excludes_writers) {
+    if !excludes_writers {
         return;
     }
     let key = encode_shared_key();

@@ -4,6 +4,7 @@
 //! DDL, and DDL takes its locks on every node.
 
 pub mod advisory;
+pub mod builtin_relations;
 pub mod dependencies;
 pub mod fence;
 pub mod missed;
@@ -67,6 +68,7 @@ pub fn is_created_object(oid: u32) -> bool {
 
 pub fn end_transaction() {
     CREATED_OIDS.borrow_mut().clear();
+    builtin_relations::clear_explicit_locks();
     BARRIER_HOLDERS.borrow_mut().clear();
     BARRIER_BLOCKS.borrow_mut().clear();
 }
@@ -214,7 +216,8 @@ impl HeldLock {
             _ if is_local_object(oid) || is_created_object(oid) => false,
             // A node with a fixed catalog has no peers.
             _ if super::fixed_catalog::get_catalog_lsn().is_some() => false,
-            Some(_) => oid >= FIRST_USER_OID && !is_temporary_relation(),
+            Some(_) if oid < FIRST_USER_OID => builtin_relations::binds_other_nodes(self, oid),
+            Some(_) => !is_temporary_relation(),
             None => self.fields.1 != NAMESPACE || !pg_sys::isAnyTempNamespace(oid.into()),
         }
     }

@@ -44,6 +44,12 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A transaction that has run for longer looks again, before it commits, for nodes that it has no session on.
 const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
+/// How long a transaction waits for a free connection of another node, whose idle pooled backends exit after 60 s. The deadlock
+/// detector does not see this wait.
+const CONNECTION_SLOT_TIMEOUT: Duration = Duration::from_secs(75);
+const CONNECTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// libpq reports no SQLSTATE for a refused connection.
+const TOO_MANY_CLIENTS_MESSAGE: &str = "too many clients already";
 /// GRANT takes no lock that conflicts with another change of privileges, and that error has no SQLSTATE of its own.
 const CONCURRENT_UPDATE_MESSAGE: &str = "tuple concurrently updated";
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
@@ -164,6 +170,8 @@ struct Peers {
     requested_locks: BTreeSet<HeldLock>,
     /// The locks that all active sessions hold.
     granted_locks: BTreeSet<HeldLock>,
+    /// The nodes that the current transaction has skipped after a timeout.
+    unresponsive_nodes: BTreeSet<String>,
 }
 
 static PEERS: BackendLocal<RefCell<Peers>> = BackendLocal::new(RefCell::new(Peers {
@@ -172,6 +180,7 @@ static PEERS: BackendLocal<RefCell<Peers>> = BackendLocal::new(RefCell::new(Peer
     registry: None,
     requested_locks: BTreeSet::new(),
     granted_locks: BTreeSet::new(),
+    unresponsive_nodes: BTreeSet::new(),
 }));
 
 /// An interrupted wait costs the transaction its session on that node. So `wait` defers interrupts if the transaction can
@@ -213,7 +222,7 @@ unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
 }
 
 impl Peer {
-    unsafe fn begin(node: Node, idle_connection: Option<PeerConnection>) -> Option<Self> {
+    unsafe fn begin(node: &Node, idle_connection: Option<PeerConnection>) -> Result<Self, Failure> {
         let request = PeerRequest::Begin {
             cluster_id: nodes::get_cluster_id().or_raise(),
             target_name: node.name.clone(),
@@ -229,12 +238,34 @@ impl Peer {
             connection.finish_query(deadline).map(|()| connection)
         };
         let result = match idle_connection.map(try_begin) {
-            None | Some(Err(Failure::Disconnected(_) | Failure::Statement { .. })) => {
-                connect(&node).and_then(try_begin)
-            }
+            None | Some(Err(Failure::Disconnected(_) | Failure::Statement { .. })) => connect(node).and_then(try_begin),
             Some(result) => result,
         };
-        result.inspect_err(|failure| report_skipped(&node, failure)).ok().map(|connection| Self { node, connection })
+        result.map(|connection| Self { node: node.clone(), connection })
+    }
+
+    /// Like `begin`, but waits while `node` has no free connection, and then raises an error. Such a node must not be skipped.
+    unsafe fn begin_when_admitted(node: &Node, mut idle_connection: Option<PeerConnection>) -> Result<Self, Failure> {
+        let (start_time, lock_timeout) = (Instant::now(), settings::get_lock_timeout());
+        loop {
+            match Self::begin(node, idle_connection.take()) {
+                Err(Failure::Disconnected(message)) if message.contains(TOO_MANY_CLIENTS_MESSAGE) => {}
+                result => return result,
+            }
+            let report = match start_time.elapsed() {
+                elapsed if lock_timeout.is_some_and(|timeout| elapsed > timeout) => {
+                    Report::new("55P03", "canceling statement due to lock timeout")
+                }
+                elapsed if elapsed > CONNECTION_SLOT_TIMEOUT => {
+                    Report::new("53300", "could not lock on every compute node")
+                }
+                _ => {
+                    crate::ddl::wait_for_latch(CONNECTION_RETRY_INTERVAL);
+                    continue;
+                }
+            };
+            report.with_detail(format!("All connections of {} are in use.", get_node_name(&node.name))).raise();
+        }
     }
 
     unsafe fn run_query(&mut self, query: &str, timeout: Duration) -> Result<(), Failure> {
@@ -246,7 +277,13 @@ impl Peer {
 unsafe fn report_skipped(node: &Node, failure: &Failure) {
     let cause = match failure {
         Failure::Interrupted => return,
-        Failure::Timeout => "no response",
+        Failure::Timeout => {
+            // `release_unheld_locks` has borrowed the state.
+            if let Ok(mut state) = PEERS.try_borrow_mut() {
+                state.unresponsive_nodes.insert(node.name.clone());
+            }
+            "no response"
+        }
         Failure::Disconnected(message) | Failure::Statement { message, .. } => message,
     };
     let (error_level, message) = (pgrx::PgLogLevel::LOG_SERVER_ONLY, format!("skipping {}: {cause}", node.name));
@@ -263,17 +300,30 @@ unsafe fn read_registry() -> Vec<Node> {
 
 /// Takes the active sessions out of the backend's state, so that an error closes them.
 unsafe fn take_active_peers() -> Vec<Peer> {
+    take_or_begin_peers(Peer::begin_when_admitted)
+}
+
+/// If `begin` raises an error, the transaction's next request begins all sessions again.
+unsafe fn take_or_begin_peers(begin: unsafe fn(&Node, Option<PeerConnection>) -> Result<Peer, Failure>) -> Vec<Peer> {
     if let Some(peers) = &mut PEERS.borrow_mut().active {
         return std::mem::take(peers);
     }
     let other_nodes = read_registry();
-    PEERS.borrow_mut().active = Some(Vec::new());
     let mut idle_peers = std::mem::take(&mut PEERS.borrow_mut().idle);
     let begin_on_node = |node: Node| {
         let index = idle_peers.iter().position(|peer| peer.node == node);
-        Peer::begin(node, index.map(|index| idle_peers.swap_remove(index).connection))
+        let idle_connection = index.map(|index| idle_peers.swap_remove(index).connection);
+        begin(&node, idle_connection).inspect_err(|failure| report_skipped(&node, failure)).ok()
     };
-    other_nodes.into_iter().filter_map(begin_on_node).collect()
+    let peers = other_nodes.into_iter().filter_map(begin_on_node).collect();
+    PEERS.borrow_mut().active = Some(Vec::new());
+    peers
+}
+
+/// Must run before the transaction locks the head of the history, for which the users of a busy node's connections may wait.
+pub unsafe fn begin_sessions() {
+    let peers = take_active_peers();
+    PEERS.borrow_mut().active = Some(peers);
 }
 
 pub fn is_granted(lock: &HeldLock) -> bool {
@@ -391,6 +441,8 @@ unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str) -> Option<Report> {
             {
                 Report::new("40001", "could not serialize access due to a concurrent schema change")
             }
+            // An object that belongs to a temporary table can have a name in a permanent schema.
+            Failure::Statement { sqlstate, message } if sqlstate == "23505" => Report::new("23505", message),
             _ => {
                 report_skipped(&peer.node, &failure);
                 return false;
@@ -427,11 +479,23 @@ pub unsafe fn add_late_nodes() {
         return;
     }
     broadcast(&EMPTY_REQUEST);
+    lock_skipped_nodes(read_registry(), Duration::ZERO);
+}
+
+/// Includes each node that has started or returned while the transaction waited for its locks on the others.
+pub unsafe fn add_returned_nodes(timeout: Duration) {
+    let mut other_nodes = nodes::list_other_nodes().or_raise();
+    other_nodes.retain(|node| !PEERS.borrow().unresponsive_nodes.contains(&node.name));
+    lock_skipped_nodes(other_nodes, timeout.min(CONFLICT_TIMEOUT));
+}
+
+/// Includes each of `other_nodes` that lacks the transaction's locks and grants them within `timeout`.
+unsafe fn lock_skipped_nodes(other_nodes: Vec<Node>, timeout: Duration) {
     let locking_nodes = list_locking_nodes();
     let request = build_lock_request(PEERS.borrow().granted_locks.iter().copied().collect());
-    for node in read_registry().into_iter().filter(|node| !locking_nodes.contains(&node.name)) {
-        if let Some(mut peer) = Peer::begin(node, None)
-            && peer.attempt_request(&request, Duration::ZERO, None).is_ok()
+    for node in other_nodes.into_iter().filter(|node| !locking_nodes.contains(&node.name)) {
+        if let Ok(mut peer) = Peer::begin(&node, None).inspect_err(|failure| report_skipped(&node, failure))
+            && peer.attempt_request(&request, timeout, Some(Instant::now() + timeout)).is_ok()
         {
             PEERS.borrow_mut().active.get_or_insert_default().push(peer);
         }
@@ -442,7 +506,7 @@ pub unsafe fn add_late_nodes() {
 /// as the storage commit is final. If `affects_results` is set, no other node can commit without the change afterwards.
 pub unsafe fn broadcast_committed_change(request: &PeerRequest, affects_results: bool) -> Vec<String> {
     let ends_transaction = matches!(request, PeerRequest::Apply { .. });
-    let mut peers = take_active_peers();
+    let mut peers = take_or_begin_peers(Peer::begin);
     let exempt_count = peers.len();
     pg_sys::InterruptHoldoffCount += 1;
     run_on_all(&mut peers, &(build_query(request) + if ends_transaction { "; COMMIT" } else { "" }));
@@ -517,6 +581,7 @@ pub unsafe fn end_transaction() {
     state.registry = None;
     state.requested_locks.clear();
     state.granted_locks.clear();
+    state.unresponsive_nodes.clear();
     if let Some(mut peers) = state.active.take() {
         let deadline = Instant::now() + RESPONSE_TIMEOUT;
         peers.retain_mut(|peer| peer.connection.send_query("ROLLBACK").is_ok());

@@ -95,6 +95,13 @@ pub unsafe fn find_replaced_class_row(relation: pg_sys::Oid) -> Option<pg_sys::H
     })
 }
 
+/// Returns whether the current transaction has written every version of the object `oid`, so that it did not exist before.
+pub unsafe fn is_new_object(catalog_oid: u32, oid: u32) -> bool {
+    let versions =
+        Catalog::open(catalog_oid, pg_sys::AccessShareLock).list_object_versions(oid, &raw mut pg_sys::SnapshotAnyData);
+    versions.into_iter().all(|tuple| is_current_transaction(pg_sys::HeapTupleHeaderGetXmin((*tuple).t_data)))
+}
+
 unsafe fn is_current_transaction(id: pg_sys::TransactionId) -> bool {
     pg_sys::TransactionIdIsNormal(id) && pg_sys::TransactionIdIsCurrentTransactionId(id)
 }

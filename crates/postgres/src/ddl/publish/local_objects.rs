@@ -1,23 +1,22 @@
 //! Separates the catalog rows that stay on this node: those of temporary objects, and the physical details and
 //! statistics of system catalogs.
 //!
-//! OIDs are unique across catalogs, so a row is local exactly if one of its OID columns names a local object.
+//! A row is local exactly if it is in a temporary schema, or one of its `owners` is local. A reference to a local object makes
+//! no row local, and is refused.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::ffi::CStr;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pgrx::pg_sys;
+use pgrx::pg_sys::{self, HeapTuple};
 
+use super::builtin_objects;
 use super::capture::{CapturedCatalog, RowState};
+use crate::ddl::owners::OwnerColumns;
 use crate::pg::error::raise_unsupported;
-use crate::pg::ffi::get_varlena_bytes;
 use crate::pg::local::BackendLocal;
-use crate::transaction::catalog::{self, Catalog, FIRST_USER_OID, get_form};
+use crate::transaction::catalog::{self, Catalog, DependencyForm, FIRST_USER_OID, get_form, to_string};
 
-const DEPEND_REFERENCED_OID_COLUMN: usize = 4;
-
-/// The local objects that this backend has created and not dropped.
+/// The local objects that this backend has created or changed, and not dropped.
 static LOCAL_OIDS: BackendLocal<RefCell<BTreeSet<u32>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
 /// The local objects that the committing transaction drops.
 static DROPPED_OIDS: BackendLocal<RefCell<BTreeSet<u32>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
@@ -38,74 +37,94 @@ pub fn end_transaction(is_committed: bool) {
 }
 
 pub unsafe fn remove_local_rows(captured: &mut Vec<CapturedCatalog>) {
-    while find_local_objects(captured) {}
-    if let Some(dependencies) = captured.iter().find(|each| each.catalog.oid == catalog::DEPEND) {
-        let new_rows = dependencies.rows.iter().filter(|row| row.state == RowState::Inserted);
-        new_rows.for_each(|row| check_dependency(&dependencies.catalog, row.tuple));
-    }
-    for CapturedCatalog { catalog, rows } in captured.iter_mut() {
-        let get_oids =
-            |state| rows.iter().filter(move |row| row.state == state).map(|row| catalog.get_oid(row.tuple, 0));
+    let mut classifier = Classifier::new(captured);
+    for each in captured.iter_mut() {
+        let CapturedCatalog { catalog, rows } = each;
         if catalog.has_oid_column() {
+            let get_oids =
+                |state| rows.iter().filter(move |row| row.state == state).map(|row| catalog.get_oid(row.tuple, 0));
             let mut dropped_oids = DROPPED_OIDS.borrow_mut();
             dropped_oids.extend(get_oids(RowState::Deleted).chain(get_oids(RowState::Transient)));
             get_oids(RowState::Inserted).for_each(|oid| _ = dropped_oids.remove(&oid));
         }
-        let regranted_relations = if catalog.oid == catalog::CLASS { find_regranted(catalog, rows) } else { vec![] };
-        let columns = OidColumns::find(catalog);
+        let columns = OwnerColumns::find(catalog);
         rows.retain(|row| {
-            let object_oid = catalog.get_object_oid(row.tuple);
-            match catalog.oid {
-                catalog::CLASS if object_oid < FIRST_USER_OID => regranted_relations.contains(&object_oid),
-                catalog::INDEX | catalog::STATISTIC if object_oid < FIRST_USER_OID => false,
-                _ => !columns.has_local_object(catalog, row.tuple),
+            let is_local = classifier.is_local_row(catalog, &columns, row.tuple);
+            if is_local && catalog.has_oid_column() {
+                LOCAL_OIDS.borrow_mut().insert(catalog.get_oid(row.tuple, 0));
+            } else if !is_local && row.state == RowState::Inserted {
+                classifier.check_references(catalog, row.tuple);
             }
+            !is_local
         });
+        builtin_objects::remove_local_changes(each);
     }
     captured.retain(|captured_catalog| !captured_catalog.rows.is_empty());
 }
 
-struct OidColumns {
-    objects: Vec<usize>,
-    namespace: Option<usize>,
+struct Classifier {
+    /// A row of each object that the transaction has written, which it may have dropped.
+    captured_objects: BTreeMap<u32, HeapTuple>,
+    /// Whether each object that has been looked up is local. OIDs are unique across catalogs.
+    results: BTreeMap<u32, bool>,
 }
 
-impl OidColumns {
-    unsafe fn find(catalog: &Catalog) -> Self {
-        let columns = catalog.get_columns();
-        let objects: Vec<_> = (0..columns.len()).filter(|&column| columns[column].atttypid == pg_sys::OIDOID).collect();
-        let is_namespace =
-            |&column: &usize| CStr::from_ptr(columns[column].attname.data.as_ptr()).to_bytes().ends_with(b"namespace");
-        let namespace = objects.iter().copied().find(is_namespace).or((catalog.oid == catalog::NAMESPACE).then_some(0));
-        Self { objects, namespace }
+impl Classifier {
+    unsafe fn new(captured: &[CapturedCatalog]) -> Self {
+        let catalogs = captured.iter().filter(|each| each.catalog.has_oid_column());
+        let objects =
+            catalogs.flat_map(|each| each.rows.iter().map(|row| (each.catalog.get_oid(row.tuple, 0), row.tuple)));
+        Self { captured_objects: objects.collect(), results: BTreeMap::new() }
     }
 
-    unsafe fn has_local_object(&self, catalog: &Catalog, tuple: pg_sys::HeapTuple) -> bool {
-        // Only system catalogs have TOAST tables in `pg_toast`.
-        let is_local_namespace = |oid: u32| oid == pg_sys::PG_TOAST_NAMESPACE || pg_sys::isAnyTempNamespace(oid.into());
-        self.objects.iter().any(|&column| is_local_object(catalog.get_oid(tuple, column)))
-            || self.namespace.is_some_and(|column| is_local_namespace(catalog.get_oid(tuple, column)))
+    unsafe fn is_local_object(&mut self, catalog_oid: u32, oid: u32) -> bool {
+        if oid < FIRST_USER_OID {
+            return false;
+        }
+        if let Some(&is_local) = self.results.get(&oid) {
+            return is_local;
+        }
+        let catalog = Catalog::open(catalog_oid, pg_sys::AccessShareLock);
+        let captured_tuple =
+            self.captured_objects.get(&oid).filter(|&&tuple| (*tuple).t_tableOid.to_u32() == catalog_oid);
+        let tuple = captured_tuple.copied().or_else(|| catalog.find_object(oid));
+        let is_local = tuple.is_some_and(|tuple| self.is_local_row(&catalog, &OwnerColumns::find(&catalog), tuple));
+        self.results.insert(oid, is_local);
+        is_local
     }
-}
 
-/// Adds the objects that belong to local objects. Returns whether it found any.
-unsafe fn find_local_objects(captured: &[CapturedCatalog]) -> bool {
-    let mut has_found_object = false;
-    for CapturedCatalog { catalog, rows } in captured.iter().filter(|captured| captured.catalog.has_oid_column()) {
-        let columns = OidColumns::find(catalog);
-        for row in rows {
-            let oid = catalog.get_oid(row.tuple, 0);
-            if oid >= FIRST_USER_OID
-                && !is_local_object(oid)
-                && (columns.has_local_object(catalog, row.tuple) || is_catalog_copy(catalog, row.tuple))
-            {
-                // A table that `CREATE TABLE ... OF` made from a temporary type is permanent itself.
-                let is_permanent_table = catalog.oid == catalog::CLASS && is_permanent_user_relation(row.tuple);
-                has_found_object |= !is_permanent_table && LOCAL_OIDS.borrow_mut().insert(oid);
-            }
+    unsafe fn is_local_row(&mut self, catalog: &Catalog, columns: &OwnerColumns, tuple: HeapTuple) -> bool {
+        if catalog.oid == catalog::NAMESPACE {
+            let name = to_string(get_form::<pg_sys::FormData_pg_namespace>(tuple).nspname.data.as_ptr());
+            return name.starts_with("pg_temp_") || name.starts_with("pg_toast_temp_");
+        }
+        is_catalog_copy(catalog, tuple)
+            || columns.list_owners(catalog, tuple).into_iter().any(|(owner_catalog, owner)| match owner {
+                // Only built-in tables and their copies have TOAST tables in `pg_toast`.
+                pg_sys::PG_TOAST_NAMESPACE => catalog.has_oid_column() && catalog.get_oid(tuple, 0) >= FIRST_USER_OID,
+                _ => self.is_local_object(owner_catalog, owner),
+            })
+    }
+
+    /// `tuple` is a new row that is not local.
+    unsafe fn check_references(&mut self, catalog: &Catalog, tuple: HeapTuple) {
+        let has_local_reference = if catalog.oid == catalog::DEPEND {
+            let dependency = get_form::<DependencyForm>(tuple);
+            self.is_local_object(dependency.refclassid.into(), dependency.refobjid.into())
+        } else if catalog.oid == pg_sys::OperatorRelationId.to_u32() {
+            // `pg_depend` has no row for these two.
+            let operator = get_form::<pg_sys::FormData_pg_operator>(tuple);
+            [operator.oprcom, operator.oprnegate].into_iter().any(|oid| self.is_local_object(catalog.oid, oid.into()))
+        } else {
+            false
+        };
+        if has_local_reference {
+            raise_unsupported(
+                "a permanent object that depends on a temporary one",
+                "Temporary objects exist on one compute node only. Make both objects temporary or both permanent.",
+            );
         }
     }
-    has_found_object
 }
 
 /// Returns whether `tuple` describes the table into which VACUUM FULL or CLUSTER rewrites a system catalog.
@@ -119,28 +138,4 @@ pub unsafe fn is_permanent_user_relation(tuple: pg_sys::HeapTuple) -> bool {
     class.relpersistence as u8 != pg_sys::RELPERSISTENCE_TEMP
         && class.relnamespace.to_u32() != pg_sys::PG_TOAST_NAMESPACE
         && class.relrewrite == pg_sys::Oid::INVALID
-}
-
-unsafe fn check_dependency(catalog: &Catalog, tuple: pg_sys::HeapTuple) {
-    if is_local_object(catalog.get_oid(tuple, DEPEND_REFERENCED_OID_COLUMN))
-        && !is_local_object(catalog.get_object_oid(tuple))
-    {
-        raise_unsupported(
-            "a permanent object that depends on a temporary one",
-            "Temporary objects exist on one compute node only. Make both objects temporary or both permanent.",
-        );
-    }
-}
-
-/// Returns the system relations whose privileges changed.
-unsafe fn find_regranted(catalog: &Catalog, rows: &[super::capture::CapturedRow]) -> Vec<u32> {
-    let get_privileges = |row: &super::capture::CapturedRow| {
-        let privileges = catalog.get_value(row.tuple, pg_sys::Anum_pg_class_relacl as usize - 1);
-        (catalog.get_oid(row.tuple, 0), privileges.map(|datum| get_varlena_bytes(datum)))
-    };
-    let system_rows = || rows.iter().filter(|row| catalog.get_oid(row.tuple, 0) < FIRST_USER_OID);
-    let old_privileges: Vec<_> =
-        system_rows().filter(|row| row.state == RowState::Deleted).map(get_privileges).collect();
-    let new_privileges = system_rows().filter(|row| row.state == RowState::Inserted).map(get_privileges);
-    new_privileges.filter(|privileges| !old_privileges.contains(privileges)).map(|(oid, _)| oid).collect()
 }

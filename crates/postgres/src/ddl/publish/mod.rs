@@ -4,6 +4,7 @@
 //! that conflicts with it blocks on its locks or rows, which fails it with 40001. So the local PostgreSQL validates
 //! concurrent DDL of different nodes as it validates that of its own sessions.
 
+pub mod builtin_objects;
 pub mod capture;
 pub mod descriptors;
 pub mod local_objects;
@@ -19,7 +20,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, error};
 
 use self::capture::{CapturedCatalog, RowState};
-use crate::ddl::apply::updates_in_place::UpdateInPlace;
+use crate::ddl::apply::updates_in_place::{self, UpdateInPlace};
 use crate::ddl::locks::dependencies;
 use crate::ddl::locks::{self, APPLY_LOCK, HeldLock};
 use crate::ddl::peers::{self, PeerRequest};
@@ -139,6 +140,8 @@ unsafe fn publish_changes() {
         return;
     }
     captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
+    clear_transaction_ids(&captured);
+    dependencies::record_captured_dependencies(&captured);
     let mut changes = encode_changes(&captured);
     concurrent_index::observe_index_changes(&captured);
     let ddl_locks = locks::list_ddl_locks();
@@ -159,6 +162,7 @@ unsafe fn publish_changes() {
     cluster_locks.extend(dependencies::list_locks());
     peers::acquire_locks(&cluster_locks);
     peers::add_late_nodes();
+    peers::begin_sessions();
     cluster_locks.extend(weak_locks.into_iter().map(|lock| lock.with_mode(pg_sys::RowExclusiveLock)));
 
     let head = transaction::with(|storage| {
@@ -208,6 +212,16 @@ unsafe fn publish_changes() {
     }
     get_state().committer_pid.store(pg_sys::MyProcPid, Ordering::SeqCst);
     PENDING_VERSION.set(Some((head.version + 1, has_only_statistics)));
+}
+
+/// PostgreSQL sets `relfrozenxid` when it swaps the storage of a relation, and no VACUUM would advance it.
+unsafe fn clear_transaction_ids(captured: &[CapturedCatalog]) {
+    for row in captured.iter().filter(|each| each.catalog.oid == catalog::CLASS).flat_map(|each| &each.rows) {
+        let class = get_form::<pg_sys::FormData_pg_class>(row.tuple);
+        if row.state == RowState::Inserted && class.relfrozenxid != pg_sys::InvalidTransactionId {
+            updates_in_place::overwrite_class(class.oid.into(), updates_in_place::clear_transaction_ids);
+        }
+    }
 }
 
 /// Returns the OIDs and relfilenumbers that the transaction assigned.

@@ -8,8 +8,10 @@ use waterline_transaction::WaitPolicy;
 
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{adapt_reshaped_relations, force_rewrite, lock_outdated_indexes, rewrite_renamed_labels};
-use super::{database_names, databases, index_changes, partitions, queues, remote_dependents, restarts};
-use crate::ddl::locks::{dependencies, fence, missed};
+use super::{
+    constraint_order, database_names, databases, index_changes, partitions, queues, remote_dependents, restarts,
+};
+use crate::ddl::locks::{builtin_relations, dependencies, fence, missed};
 use crate::ddl::peers;
 use crate::ddl::publish::capture;
 use crate::pg::ffi::{iter_oids, iter_pointers};
@@ -94,6 +96,8 @@ pub unsafe fn finish_statement(statement: *mut Node) {
         rewrite_renamed_labels(&*statement.cast());
     } else if (*statement).type_ == NodeTag::T_AlterTableStmt {
         partitions::wait_for_users_of_parent(&*statement.cast());
+    } else if (*statement).type_ == NodeTag::T_LockStmt {
+        builtin_relations::record_explicit_locks();
     }
     fence::acquire_cluster_locks_with(get_wait_policy(statement));
     missed::check_held_locks(get_wait_policy(statement));
@@ -102,6 +106,7 @@ pub unsafe fn finish_statement(statement: *mut Node) {
         peers::acquire_locks(&dependencies::list_locks());
     }
     remote_dependents::check_recorded_changes(statement);
+    constraint_order::order_new_triggers();
     adapt_reshaped_relations();
     if (*statement).type_ == NodeTag::T_AlterTableStmt {
         index_changes::rebuild_outdated_indexes(&*statement.cast());

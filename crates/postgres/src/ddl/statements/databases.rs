@@ -9,12 +9,14 @@ use waterline_types::key::skip_components;
 use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, TableDescriptor};
 
-use crate::ddl::locks::fence;
+use crate::ddl::locks::{self, fence};
 use crate::ddl::peers::{self, PeerRequest};
 use crate::ddl::publish::capture::{CapturedCatalog, RowState};
 use crate::ddl::publish::descriptors::{get_drop_change, has_storage_id};
 use crate::pg::error::raise_unsupported;
+use crate::pg::ffi::get_varlena_bytes;
 use crate::pg::local::BackendLocal;
+use crate::pg::settings;
 use crate::session;
 use crate::transaction;
 use crate::transaction::catalog::shared::request_rebuild;
@@ -23,6 +25,11 @@ use crate::transaction::catalog::{self, Catalog, OpenRelation, RowChange, get_fo
 
 pub const BOOTSTRAP_SUPERUSER: u32 = 10;
 pub const TEMPLATE0_OID: u32 = 4;
+/// The columns that PostgreSQL passes to `setlocale` at each connection, whatever the locale provider, with their categories.
+const LOCALE_COLUMNS: [(u32, i32); 2] = [
+    (pg_sys::Anum_pg_database_datcollate, libc::LC_COLLATE_MASK),
+    (pg_sys::Anum_pg_database_datctype, libc::LC_CTYPE_MASK),
+];
 
 /// The template of the database that the current transaction creates.
 static TEMPLATE_NAME: BackendLocal<RefCell<Option<String>>> = BackendLocal::new(RefCell::new(None));
@@ -56,9 +63,14 @@ pub unsafe fn lock_dropped_database(name: *const c_char) {
 }
 
 /// Fails if another node has a session in `template`, which this node has locked. Each node copies its own files.
+///
+/// A node gets the lock only once its sessions have ended, because they may need a new backend, which waits for that lock.
 pub unsafe fn check_template_is_unused(template: Oid) {
-    fence::acquire_cluster_locks();
+    // The check waits for its lock only briefly, and this request for as long as `lock_timeout` allows.
+    let locks = locks::list_cluster_locks();
+    peers::run_locking_request(&PeerRequest::WaitForLocks { locks }, settings::get_lock_timeout());
     peers::broadcast(&PeerRequest::CheckTemplateIsUnused { template: template.into() });
+    fence::acquire_cluster_locks();
 }
 
 /// Must run before `dropdb` changes anything. That cannot be rolled back, so a cancellation has no effect from here on.
@@ -121,21 +133,47 @@ pub unsafe fn publish_changes(captured: &CapturedCatalog, lsn: Lsn) -> Option<St
     Some(template_name)
 }
 
+unsafe fn get_locale_name<'a>(catalog: &Catalog, tuple: pg_sys::HeapTuple, column: u32) -> &'a [u8] {
+    catalog.get_value(tuple, column as usize - 1).map_or(b"", |name| get_varlena_bytes(name))
+}
+
 unsafe fn check_locale(catalog: &Catalog, database: &FormData_pg_database, tuple: pg_sys::HeapTuple) {
-    let collation = catalog.get_value(tuple, pg_sys::Anum_pg_database_datcollate as usize - 1);
-    let is_same_on_all_nodes = match database.datlocprovider as u8 {
-        pg_sys::COLLPROVIDER_BUILTIN | pg_sys::COLLPROVIDER_ICU => true,
-        pg_sys::COLLPROVIDER_LIBC => {
-            collation.is_some_and(|name| matches!(crate::pg::ffi::get_varlena_bytes(name), b"C" | b"POSIX"))
-        }
-        _ => false,
+    let [collation, classification] = LOCALE_COLUMNS.map(|(column, _)| get_locale_name(catalog, tuple, column));
+    let is_standard = |name: &[u8]| matches!(name, b"C" | b"POSIX");
+    let is_portable = |name: &[u8]| is_standard(name) || matches!(&*name.to_ascii_lowercase(), b"c.utf-8" | b"c.utf8");
+    let has_portable_collation = match database.datlocprovider as u8 {
+        pg_sys::COLLPROVIDER_BUILTIN | pg_sys::COLLPROVIDER_ICU => is_portable(collation),
+        _ => is_standard(collation),
     };
-    if database.encoding != pg_sys::pg_enc::PG_UTF8 as i32 || !is_same_on_all_nodes {
+    if database.encoding != pg_sys::pg_enc::PG_UTF8 as i32 || !has_portable_collation || !is_portable(classification) {
         raise_unsupported(
-            "a database with an encoding other than UTF8 or with a collation of the operating system",
-            "Omit these options, or use TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'.",
+            "a database with an encoding other than UTF8 or with a locale of the operating system",
+            "Omit these options, or use TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US' LC_CTYPE 'C.UTF-8'.",
         );
     }
+}
+
+/// Returns the row `tuple` of `pg_database` with a portable locale in place of each that this machine lacks. No process could
+/// connect to the database otherwise, so the node could not load its catalog. Format 4 accepted such locales.
+pub unsafe fn replace_missing_locales(catalog: &Catalog, mut tuple: pg_sys::HeapTuple) -> pg_sys::HeapTuple {
+    for (column, category_mask) in LOCALE_COLUMNS {
+        let is_installed = |name: &CStr| {
+            let locale = libc::newlocale(category_mask, name.as_ptr(), std::ptr::null_mut());
+            (!locale.is_null()).then(|| libc::freelocale(locale)).is_some()
+        };
+        let name = CString::new(get_locale_name(catalog, tuple, column)).expect("text has no zero byte");
+        if !is_installed(&name) {
+            let substitute = if is_installed(c"C.UTF-8") { c"C.UTF-8" } else { c"C" };
+            let database = to_string(get_form::<FormData_pg_database>(tuple).datname.data.as_ptr());
+            pgrx::warning!(
+                "database \"{database}\" uses the locale {substitute:?} on this node, because {name:?} is not installed"
+            );
+            let (descriptor, value) =
+                ((*catalog.relation.0).rd_att, pg_sys::cstring_to_text(substitute.as_ptr()).into());
+            tuple = pg_sys::heap_modify_tuple_by_cols(tuple, descriptor, 1, &(column as i32), &value, &false);
+        }
+    }
+    tuple
 }
 
 unsafe fn get_relation<'a>(row: &StoredRow) -> Option<&'a FormData_pg_class> {
@@ -190,13 +228,45 @@ pub unsafe fn apply_change(change: &RowChange, template_name: Option<&str>) {
                 pg_sys::CatalogTupleUpdate(catalog.relation.0, &raw mut (*old_tuple).t_self, old_tuple);
                 pg_sys::CommandCounterIncrement();
             }
-            session::databases::prepare_drop(true);
-            pg_sys::dropdb(database.datname.data.as_ptr(), true, true);
+            drop_local_database(database.oid);
         }
         None if !change.is_deleted => create_database(catalog.get_object_oid(tuple), template_name),
         _ => return,
     }
     pg_sys::CommandCounterIncrement();
+}
+
+pub unsafe fn drop_local_database(database: Oid) {
+    session::databases::prepare_drop(true);
+    pg_sys::dropdb(pg_sys::get_database_name(database), true, true);
+}
+
+/// The worker that loads the shared catalogs is connected to the original `template0`, and copies it for every other database.
+/// If `changes` drop it, this only frees its name and marks it as invalid, like an interrupted DROP DATABASE.
+pub unsafe fn defer_template_drop(changes: &mut Vec<RowChange>) {
+    let is_drop = |change: &mut RowChange| {
+        change.catalog == catalog::DATABASE
+            && change.is_deleted
+            && get_form::<Oid>(change.to_tuple()).to_u32() == TEMPLATE0_OID
+    };
+    if changes.extract_if(.., is_drop).count() == 0 {
+        return;
+    }
+    let catalog = Catalog::open(catalog::DATABASE, pg_sys::RowExclusiveLock);
+    let tuple = catalog.find_object(TEMPLATE0_OID).expect("the worker is connected to template0");
+    let template = get_form::<FormData_pg_database>(tuple);
+    pg_sys::namestrcpy(&mut template.datname, c"waterline_dropped_template0".as_ptr());
+    (template.datistemplate, template.datconnlimit) = (false, pg_sys::DATCONNLIMIT_INVALID_DB);
+    let index = changes.partition_point(|change| change.catalog < catalog::DATABASE);
+    changes.insert(index, catalog.encode_change(tuple, false));
+}
+
+/// Returns a database from which a worker can complete `defer_template_drop`, if that is pending.
+pub unsafe fn find_database_for_template_drop() -> Option<u32> {
+    let databases = catalog::list_databases();
+    let is_valid = |database: &FormData_pg_database| database.datconnlimit != pg_sys::DATCONNLIMIT_INVALID_DB;
+    let is_pending = databases.iter().any(|database| database.oid.to_u32() == TEMPLATE0_OID && !is_valid(database));
+    databases.iter().find(|database| is_pending && is_valid(database)).map(|database| database.oid.into())
 }
 
 unsafe fn create_database(oid: u32, template_name: Option<&str>) {

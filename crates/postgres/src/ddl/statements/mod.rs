@@ -3,6 +3,7 @@
 pub mod adaptations;
 pub mod concurrent_index;
 pub mod concurrent_queues;
+mod constraint_order;
 mod database_drop;
 mod database_names;
 pub mod databases;
@@ -28,6 +29,7 @@ use self::dropped_keys::UNKEYED_TABLES;
 use self::remote_dependents::UNCHECKED_CHANGES;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
 use crate::ddl::locks::{dependencies, fence, missed};
+use crate::ddl::publish::{builtin_objects, capture};
 use crate::ddl::{locks, past_queries};
 use crate::hooks::functions::exported_snapshot;
 use crate::pg::error::OrRaise;
@@ -200,6 +202,7 @@ unsafe fn run_attempt(
     let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
     let queue_locks = concurrent_queues::queue_statement((*plan).utilityStmt, is_top_level);
     adaptations::prepare_statement((*plan).utilityStmt);
+    constraint_order::order_new_indexes((*plan).utilityStmt);
     recursion::record_changes((*plan).utilityStmt);
     let foreign_key_plan = index_changes::split_foreign_keys(plan);
     let running_statement = RunningStatement(
@@ -254,9 +257,12 @@ unsafe extern "C-unwind" fn observe_object_access(
 ) {
     use pg_sys::ObjectAccessType::{OAT_DROP, OAT_FUNCTION_EXECUTE, OAT_POST_ALTER, OAT_POST_CREATE};
     if matches!(access, OAT_POST_CREATE | OAT_POST_ALTER) {
-        dependencies::record_changed_object(catalog, object);
+        dependencies::record_changed_object(catalog, object, column);
     }
     let address = CatalogObject { catalog: catalog.into(), oid: object.into(), column };
+    if access == OAT_DROP {
+        builtin_objects::check_drop(address);
+    }
     if access == OAT_DROP && is_running_ddl() {
         remote_dependents::record_change(address, DROP_KIND.get());
     }
@@ -266,7 +272,13 @@ unsafe extern "C-unwind" fn observe_object_access(
         OAT_FUNCTION_EXECUTE => crate::ddl::check_lease(std::ptr::null()),
         OAT_POST_CREATE if column == 0 => {
             refusals::check_catalog(catalog.into());
-            locks::record_created_object(object.into());
+            // PostgreSQL reports OR REPLACE, and the completion of a shell type or operator, as a creation too.
+            if capture::is_new_object(catalog.into(), object.into()) {
+                locks::record_created_object(object.into());
+            }
+            if catalog == pg_sys::TriggerRelationId {
+                constraint_order::record_new_trigger(object);
+            }
             object_ids::renew_lease().or_raise();
         }
         OAT_POST_CREATE | OAT_DROP if is_column_definition => type_changes::record_reshaped_relation(object),

@@ -112,7 +112,7 @@ unsafe fn list_locked_relations(statement: *mut Node, oid: Oid) -> Vec<Oid> {
 }
 
 /// Does not lock `table`.
-unsafe fn list_indexes(table: Oid) -> Vec<Oid> {
+pub unsafe fn list_indexes(table: Oid) -> Vec<Oid> {
     let indexes = OpenRelation::open(catalog::INDEX.into(), pg_sys::AccessShareLock);
     let key = catalog::build_oid_key(pg_sys::Anum_pg_index_indrelid as i16, table);
     let rows = catalog::scan_catalog(&indexes, pg_sys::IndexIndrelidIndexId.into(), &mut [key]);

@@ -21,6 +21,7 @@ pub unsafe fn record_changes(statement: *mut Node) {
             if let Some(command) = commands.find(|command| reaches_children(relation, command, (*alter.relation).inh)) {
                 record_for_inheritors(relation, command.behavior, ObjectChange::AlterChildren);
             }
+            iter_pointers::<pg_sys::AlterTableCmd>(alter.cmds).for_each(|command| record_refusals(relation, &*command));
         }
         NodeTag::T_RenameStmt => {
             let rename = &*statement.cast::<pg_sys::RenameStmt>();
@@ -47,6 +48,54 @@ pub unsafe fn record_changes(statement: *mut Node) {
         }
         _ => {}
     }
+}
+
+/// PostgreSQL attaches no table that has a child, and computes or rewrites no column of a table whose row type is stored.
+#[allow(non_upper_case_globals)]
+unsafe fn record_refusals(table: Oid, command: &pg_sys::AlterTableCmd) {
+    use AlterTableType::*;
+    let is_unlogged = || pg_sys::get_rel_persistence(table) as u8 == pg_sys::RELPERSISTENCE_UNLOGGED;
+    let changes_rows = match command.subtype {
+        AT_AttachPartition => {
+            if let Some(partition) = find_shared_relation((*command.def.cast::<pg_sys::PartitionCmd>()).name) {
+                record_for_inheritors(partition, command.behavior, ObjectChange::AlterChildren);
+            }
+            false
+        }
+        AT_AddColumn => reaches_children(table, command, true) && has_initial_value(&*command.def.cast()),
+        AT_SetExpression => true,
+        AT_SetLogged => is_unlogged(),
+        AT_SetUnLogged => !is_unlogged(),
+        _ => false,
+    };
+    let tables = changes_rows.then(|| iter_inheritors(table)).into_iter().flatten();
+    let is_affected = |&oid: &Oid| {
+        pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_RELATION
+            && (oid == table || !matches!(command.subtype, AT_SetLogged | AT_SetUnLogged))
+    };
+    for oid in tables.filter(is_affected) {
+        record_change(
+            CatalogObject::new(pg_sys::TypeRelationId, pg_sys::get_rel_type_id(oid)),
+            ObjectChange::ValidateDomain,
+        );
+    }
+}
+
+/// Returns whether PostgreSQL evaluates an expression for the new `column` of the existing rows.
+unsafe fn has_initial_value(column: &pg_sys::ColumnDef) -> bool {
+    let provides_value = |constraint: *mut pg_sys::Constraint| match (*constraint).contype {
+        ConstrType::CONSTR_DEFAULT => {
+            let value = (*constraint).raw_expr;
+            !(pgrx::is_a(value, NodeTag::T_A_Const) && (*value.cast::<pg_sys::A_Const>()).isnull)
+        }
+        kind => matches!(kind, ConstrType::CONSTR_IDENTITY | ConstrType::CONSTR_GENERATED),
+    };
+    // `serial` and its variants name no type.
+    let type_oid = pg_sys::LookupTypeNameOid(std::ptr::null_mut(), column.typeName, true);
+    iter_pointers(column.constraints).any(provides_value)
+        || type_oid == Oid::INVALID
+        || pg_sys::DomainHasConstraints(type_oid)
+        || !pg_sys::get_typdefault(type_oid).is_null()
 }
 
 unsafe fn record_for_inheritors(relation: Oid, behavior: pg_sys::DropBehavior::Type, change: ObjectChange) {

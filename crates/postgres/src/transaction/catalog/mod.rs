@@ -17,7 +17,7 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use serde::{Deserialize, Serialize};
 use waterline_types::{KeyBuilder, SortOrder};
 
-use crate::pg::ffi::{call_guarded, get_attributes, get_varlena_bytes};
+use crate::pg::ffi::{call_guarded, get_attributes, get_fixed_bytes, get_varlena_bytes};
 use crate::pg::local::BackendLocal;
 
 pub const ATTRIBUTE: u32 = 1249;
@@ -36,7 +36,8 @@ pub const CLASS_OID_INDEX: u32 = 2662;
 const DEPENDER_INDEX: u32 = 2673;
 const DEPEND_REFERENCE_INDEX: u32 = 2674;
 const SHARED_DEPENDER_INDEX: u32 = 1232;
-const FIRST_UNPINNED_OID: u32 = 12000;
+/// Objects below this OID cannot be dropped.
+pub const FIRST_UNPINNED_OID: u32 = 12000;
 /// Objects below this OID exist on every node from its creation.
 pub const FIRST_USER_OID: u32 = pg_sys::FirstNormalObjectId;
 
@@ -283,6 +284,34 @@ impl Catalog {
         let bytes = Bytes::copy_from_slice(std::slice::from_raw_parts((*copy).t_data.cast(), (*copy).t_len as usize));
         pg_sys::heap_freetuple(copy);
         RowChange { catalog: self.oid, is_deleted, tuple: bytes }
+    }
+
+    /// Returns whether two rows are equal in each column whose name `is_ignored` does not accept.
+    pub unsafe fn has_same_values(
+        &self,
+        left: pg_sys::HeapTuple,
+        right: pg_sys::HeapTuple,
+        is_ignored: impl Fn(&str) -> bool,
+    ) -> bool {
+        self.get_columns().iter().enumerate().all(|(index, column)| {
+            let get_bytes = |value: Datum| match column.attlen {
+                _ if column.attbyval => value.value().to_ne_bytes().to_vec(),
+                -1 => get_varlena_bytes(value).to_vec(),
+                length => get_fixed_bytes(value, length as usize).to_vec(),
+            };
+            is_ignored(&to_string(column.attname.data.as_ptr()))
+                || self.get_value(left, index).map(get_bytes) == self.get_value(right, index).map(get_bytes)
+        })
+    }
+
+    /// Returns the current row of the object `oid`.
+    pub unsafe fn find_object(&self, oid: u32) -> Option<pg_sys::HeapTuple> {
+        self.list_object_versions(oid, &raw mut pg_sys::SnapshotSelfData).pop()
+    }
+
+    pub unsafe fn list_object_versions(&self, oid: u32, snapshot: pg_sys::Snapshot) -> Vec<pg_sys::HeapTuple> {
+        let key = build_oid_key(self.index_columns[0] as i16 + 1, oid.into());
+        scan_catalog_with_snapshot(&self.relation, self.index, &mut [key], snapshot)
     }
 
     /// Returns the local rows that have the key of `tuple`.

@@ -46,19 +46,28 @@ unsafe fn with_counter<T>(operation: impl FnOnce(&mut pg_sys::TransamVariablesDa
     result
 }
 
-fn has_headroom(counter: &pg_sys::TransamVariablesData, lease: &ObjectIdLease) -> bool {
-    lease.end.load(Relaxed).saturating_sub(counter.nextOid.into()) >= MIN_HEADROOM
+pub unsafe fn renew_lease() -> Result<()> {
+    ensure_lease(0, LEASE_SIZE)
 }
 
-pub unsafe fn renew_lease() -> Result<()> {
-    while !with_counter(|counter, lease| has_headroom(counter, lease)) {
-        let record =
-            Record::AllocateSequence { sequence: SequenceId::OBJECT_IDS, definition: DEFINITION, count: LEASE_SIZE };
+/// Makes the next OID exceed `oid`, which any node may have assigned. The lease is short, because the next call may discard it.
+pub unsafe fn advance_past(oid: u32) -> Result<()> {
+    ensure_lease(oid, MIN_HEADROOM + MIN_HEADROOM / 4)
+}
+
+/// Leases `count` OIDs, unless the current lease has headroom and its next OID exceeds `exceeded_oid`.
+unsafe fn ensure_lease(exceeded_oid: u32, count: u32) -> Result<()> {
+    let is_usable = |counter: &pg_sys::TransamVariablesData, lease: &ObjectIdLease| {
+        let next = counter.nextOid.to_u32();
+        next > exceeded_oid && lease.end.load(Relaxed).saturating_sub(next) >= MIN_HEADROOM
+    };
+    while !with_counter(|counter, lease| is_usable(counter, lease)) {
+        let record = Record::AllocateSequence { sequence: SequenceId::OBJECT_IDS, definition: DEFINITION, count };
         let response = try_run_separately(|storage| block_on(storage.submit_record(record)))?;
         let range = response.sequence_range.ok_or_else(|| error!(Internal, "the log granted no OIDs"))?;
         with_counter(|counter, lease| {
             let (first, old_end, next) = (range.first as u32, lease.end.load(Relaxed), counter.nextOid.to_u32());
-            if has_headroom(counter, lease) || first < old_end {
+            if is_usable(counter, lease) || first < old_end {
                 return;
             }
             if old_end != 0 && old_end < next.min(first) {
