@@ -13,14 +13,16 @@ TERM_COUNT = 2500
 def check_long_sum(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as connection:
         assert connection.execute(b"SELECT " + b" + ".join([b"1"] * TERM_COUNT)).fetchall() == [(TERM_COUNT,)]
+        connection.execute("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n int UNIQUE, total int)")
+        total = " + ".join(["n"] * TERM_COUNT)
+        for sql in (
+            f"INSERT INTO t (n, total) SELECT n, {total} FROM generate_series(1, 2) AS n RETURNING total",
+            f"UPDATE t SET total = {total} WHERE {total} > 0 RETURNING total",
+            f"SELECT {total} FROM t WHERE {total} > 0",
+        ):
+            assert sorted(connection.execute(sql.encode())) == [(TERM_COUNT,), (2 * TERM_COUNT,)], sql[:6]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=psycopg.errors.StatementTooComplex,
-    reason="other: A deeply nested expression, such as a sum of 2,500 terms, fails with 54001 at a `max_stack_depth` "
-    "that suffices for PostgreSQL.",
-)
 def test_long_sum_is_evaluated(cluster: Cluster) -> None:
     check_long_sum(cluster.get_postgres_url())
 

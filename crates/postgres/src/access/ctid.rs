@@ -7,7 +7,7 @@
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
-use std::ffi::{CStr, c_void};
+use std::ffi::CStr;
 use std::ptr;
 
 use pgrx::pg_guard;
@@ -20,6 +20,7 @@ use crate::pg::builtin::{BuiltinFunction, replace_function};
 use crate::pg::error::{OrRaise, raise_unsupported};
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
+use crate::pg::nodes::contains_node;
 use crate::transaction::handle;
 
 /// `TIDEqualOperator`.
@@ -135,20 +136,19 @@ pub unsafe fn reads_identifiers(statement: *mut pg_sys::PlannedStmt) -> bool {
 }
 
 /// Returns whether a query, window or aggregate in `node` has ORDER BY on a value of type `tid`.
-#[pg_guard]
-pub unsafe extern "C-unwind" fn has_order_by_tid(node: *mut Node, context: *mut c_void) -> bool {
-    let Some(&Node { type_: tag }) = node.as_ref() else { return false };
+pub unsafe fn has_order_by_tid(node: *mut Node) -> bool {
     let has_tid = |clauses| {
         ffi::iter_pointers::<pg_sys::SortGroupClause>(clauses)
             .any(|clause| (*clause).eqop.to_u32() == TID_EQUALITY_OPERATOR)
     };
-    if tag != NodeTag::T_Query {
-        return tag == NodeTag::T_Aggref && has_tid((*node.cast::<pg_sys::Aggref>()).aggorder)
-            || pg_sys::expression_tree_walker(node, Some(has_order_by_tid), context);
-    }
-    let query = node.cast::<pg_sys::Query>();
-    has_tid((*query).sortClause)
-        || ffi::iter_pointers::<pg_sys::WindowClause>((*query).windowClause)
-            .any(|window| has_tid((*window).orderClause))
-        || pg_sys::query_tree_walker(query, Some(has_order_by_tid), context, 0)
+    contains_node(node, |node| match (*node).type_ {
+        NodeTag::T_Aggref => has_tid((*node.cast::<pg_sys::Aggref>()).aggorder),
+        NodeTag::T_Query => {
+            let query = &*node.cast::<pg_sys::Query>();
+            has_tid(query.sortClause)
+                || ffi::iter_pointers::<pg_sys::WindowClause>(query.windowClause)
+                    .any(|window| has_tid((*window).orderClause))
+        }
+        _ => false,
+    })
 }

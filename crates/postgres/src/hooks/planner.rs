@@ -48,7 +48,7 @@ unsafe extern "C-unwind" fn plan_query(
 ) -> *mut pg_sys::PlannedStmt {
     let _read_lsn = crate::pg::settings::ReadLsnScope::follow_setting();
     let query = sequence::replace_identity_values(query);
-    let has_order_by_tid = crate::access::ctid::has_order_by_tid(query.cast(), std::ptr::null_mut());
+    let has_order_by_tid = crate::access::ctid::has_order_by_tid(query.cast());
     crate::session::pool::check_changed_settings();
     let _settings = past_queries::PlannerSettings::override_for_past();
     let statement = super::offload::plan_query(query, || match NEXT_PLANNER_HOOK.get() {

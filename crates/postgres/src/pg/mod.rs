@@ -7,4 +7,5 @@ pub mod ffi;
 pub mod huge_pages;
 pub mod interrupt_hook;
 pub mod local;
+pub mod nodes;
 pub mod settings;

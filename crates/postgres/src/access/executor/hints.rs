@@ -229,7 +229,7 @@ unsafe fn set_lock_hints(root: *mut PlanState, can_lock_ahead: bool) {
         || mode.to_lock_only() != LockMode::ForNoKeyUpdate
         || !super::assigns_key_column(&*root.cast());
     // The locks and effects of a volatile function in the scan's output must precede this lock.
-    let has_earlier_effects = scan::may_expression_wait((*(*node).ps.plan).targetlist.cast(), std::ptr::null_mut());
+    let has_earlier_effects = scan::may_expression_wait((*(*node).ps.plan).targetlist.cast());
     slot.hints.lock_mode =
         ((*node).ps.qual.is_null() && reads_newest && is_mode_known && !has_earlier_effects).then_some(mode);
     if reads_newest && mode == LockMode::NoKeyUpdate && (*root).type_ == NodeTag::T_ModifyTableState {

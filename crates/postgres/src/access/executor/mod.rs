@@ -60,6 +60,8 @@ pub enum StatementKind {
     Query,
     /// A SELECT whose caller fetches a limited number of rows.
     PartialQuery,
+    /// MERGE, with no other change in a WITH clause.
+    Merge,
     /// INSERT ... ON CONFLICT DO UPDATE, with no other change in a WITH clause. `mode` is from `get_conflict_mode`.
     InsertUpdatingConflicts {
         mode: LockMode,
@@ -76,6 +78,9 @@ impl StatementKind {
         let is_only_change =
             (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable && !statement.hasModifyingCTE;
         let node = is_only_change.then(|| &*(*query).planstate.cast::<pg_sys::ModifyTableState>());
+        if is_only_change && statement.commandType == pg_sys::CmdType::CMD_MERGE {
+            return Self::Merge;
+        }
         let upsert = node.and_then(|node| {
             let is_partitioned = !node.mt_partition_tuple_routing.is_null();
             Some(Self::InsertUpdatingConflicts { mode: get_conflict_mode(node)?, is_partitioned })
@@ -92,13 +97,19 @@ pub unsafe fn get_conflict_mode(statement: &pg_sys::ModifyTableState) -> Option<
     // Otherwise the update may be skipped, or follow a wait.
     let updates_at_once = plan.onConflictWhere.is_null()
         && (*(*statement.ps.state).es_plannedstmt).rowMarks.is_null()
-        && !crate::access::scan::may_expression_wait(plan.onConflictSet.cast(), std::ptr::null_mut());
+        && !crate::access::scan::may_expression_wait(plan.onConflictSet.cast());
     Some(if updates_at_once { mode } else { mode.to_lock_only() })
 }
 
 /// Returns the kind of the innermost running statement.
 pub fn get_statement_kind() -> StatementKind {
     STATEMENT_KIND.get()
+}
+
+/// Returns whether a lock in `mode` is too strong for a row that another transaction has updated. MERGE locks such a row for
+/// an update before it chooses the action again.
+pub fn rechecks_with_weaker_lock(mode: LockMode) -> bool {
+    mode == LockMode::InsertOrDelete && STATEMENT_KIND.get() == StatementKind::Merge
 }
 
 /// Returns whether no enclosing query and no other action of a rule can read after the running query.

@@ -280,6 +280,9 @@ unsafe fn lock_dependent_keys(table: Relation, identifiers: &[ItemPointerData], 
             })
         })
     });
+    let is_committed =
+        |&identifier| handle::visit_handle(identifier, |_, row| matches!(row.origin, Origin::Committed(_)));
+    (!executor::rechecks_with_weaker_lock(mode) || !other_identifiers.iter().any(is_committed)).then_some(())?;
     lock_newest_versions(layout.id, &other_identifiers, mode)?;
     indexes.try_for_each(|index| {
         lock_provisionally(index.id, &list_entry_keys(table, index, &current_identifiers), mode).map(drop)

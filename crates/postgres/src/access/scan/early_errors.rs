@@ -1,15 +1,15 @@
 //! Handles the errors of expressions that are evaluated before the executor reaches them.
 
-use std::ffi::{CStr, c_char, c_void};
+use std::ffi::{CStr, c_char};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use foldhash::HashSet;
-use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ErrorData, MemoryContext, Node, NodeTag, Oid};
 
 use crate::access::executor;
 use crate::pg::error::encode_sqlstate;
 use crate::pg::ffi;
+use crate::pg::nodes::{calls_function, contains_node};
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 
 /// It lives in the query's memory.
@@ -24,33 +24,25 @@ impl PostponedError {
 
 /// Returns whether `expression` calls a function that is volatile, or whose errors `postpone_error` cannot catch.
 pub unsafe fn needs_row_order(expression: *mut Node) -> bool {
-    pg_sys::contain_volatile_functions(expression) || may_run_procedure(expression, std::ptr::null_mut())
+    pg_sys::contain_volatile_functions(expression) || contains_node(expression, |node| may_run_procedure(node))
 }
 
 /// Like `needs_row_order`, but accepts `postponed_calls`, and functions that return random values.
 pub unsafe fn needs_input_order(expression: *mut Node, postponed_calls: &HashSet<*mut Node>) -> bool {
-    has_ordered_call(expression, std::ptr::from_ref(postponed_calls).cast_mut().cast())
-        || may_run_procedure(expression, std::ptr::null_mut())
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn has_ordered_call(node: *mut Node, postponed_calls: *mut c_void) -> bool {
-    #[pg_guard]
-    unsafe extern "C-unwind" fn is_ordered(function: Oid, _context: *mut c_void) -> bool {
+    unsafe fn is_ordered(function: Oid) -> bool {
         pg_sys::func_volatile(function) as u8 == pg_sys::PROVOLATILE_VOLATILE
             && ![pg_sys::F_GEN_RANDOM_UUID, pg_sys::F_RANDOM_, pg_sys::F_UUIDV4].contains(&function.to_u32())
     }
-    !node.is_null()
-        && (!(*postponed_calls.cast::<HashSet<*mut Node>>()).contains(&node)
-            && pg_sys::check_functions_in_node(node, Some(is_ordered), std::ptr::null_mut())
-            || pg_sys::expression_tree_walker(node, Some(has_ordered_call), postponed_calls))
+    contains_node(expression, |node| {
+        !postponed_calls.contains(&node) && calls_function(node, is_ordered) || may_run_procedure(node)
+    })
 }
 
-/// Returns whether `node` reads a parameter that the plan sets, such as the output of an uncorrelated subquery.
-#[pg_guard]
-pub unsafe extern "C-unwind" fn has_executor_parameter(node: *mut Node, context: *mut c_void) -> bool {
-    pgrx::is_a(node, NodeTag::T_Param) && (*node.cast::<pg_sys::Param>()).paramkind == pg_sys::ParamKind::PARAM_EXEC
-        || !node.is_null() && pg_sys::expression_tree_walker(node, Some(has_executor_parameter), context)
+/// Returns whether `expression` reads a parameter that the plan sets, such as the output of an uncorrelated subquery.
+pub unsafe fn has_executor_parameter(expression: *mut Node) -> bool {
+    contains_node(expression, |node| {
+        (*node).type_ == NodeTag::T_Param && (*node.cast::<pg_sys::Param>()).paramkind == pg_sys::ParamKind::PARAM_EXEC
+    })
 }
 
 /// Returns whether `node` is of a kind that runs a user's code only through the functions that it names.
@@ -105,20 +97,15 @@ unsafe fn is_transparent_node(node: *mut Node) -> bool {
     }
 }
 
-#[pg_guard]
-unsafe extern "C-unwind" fn may_run_procedure(node: *mut Node, context: *mut c_void) -> bool {
-    #[pg_guard]
-    unsafe extern "C-unwind" fn is_procedural(function: Oid, _context: *mut c_void) -> bool {
+unsafe fn may_run_procedure(node: *mut Node) -> bool {
+    unsafe fn is_procedural(function: Oid) -> bool {
         let tuple = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::PROCOID as i32, function.into());
         let Some(row) = pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_proc>(tuple).as_ref() else { return true };
         let language = CStr::from_ptr(pg_sys::get_language_name(row.prolang, false));
         pg_sys::ReleaseSysCache(tuple);
         language != c"internal" && language != c"c"
     }
-    !node.is_null()
-        && (!is_transparent_node(node)
-            || pg_sys::check_functions_in_node(node, Some(is_procedural), context)
-            || pg_sys::expression_tree_walker(node, Some(may_run_procedure), context))
+    !is_transparent_node(node) || calls_function(node, is_procedural)
 }
 
 /// Runs `evaluate`, and returns its error for the caller to raise after the preceding rows. Nothing is rolled back, so the

@@ -1,11 +1,9 @@
 //! Finds the comparisons in a scan's filter by which storage can skip files, row groups and rows. The executor still
 //! applies the whole filter.
 
-use std::ffi::c_void;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid};
 use waterline_transaction::{ColumnRange, Scalar};
 use waterline_types::{RowReader, Value};
@@ -14,6 +12,7 @@ use super::early_errors::suppress_error;
 use crate::access::slot::ScanHints;
 use crate::pg::codec::ValueCodec;
 use crate::pg::ffi;
+use crate::pg::nodes::contains_node;
 
 const INTEGER_TYPES: [Oid; 3] = [pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID];
 /// Their stored integers have the order of their values.
@@ -36,9 +35,7 @@ impl PendingParameters {
     /// Returns whether `bound` has any.
     unsafe fn add_parameters(&mut self, bound: *mut Node, hints: &ScanHints) -> bool {
         let (parameters, old_count) = ((*(*hints.node).ps.state).es_param_exec_vals, self.0.len());
-        let mut ids = Vec::<usize>::new();
-        collect_parameter_ids(bound, (&raw mut ids).cast());
-        let parameters = ids.into_iter().map(|id| parameters.add(id).cast_const());
+        let parameters = list_parameter_ids(bound).into_iter().map(|id| parameters.add(id).cast_const());
         self.0.extend(parameters.filter(|&parameter| !(*parameter).execPlan.is_null()));
         self.0.len() > old_count
     }
@@ -65,15 +62,18 @@ unsafe fn can_evaluate_early(bound: *mut Node, hints: &ScanHints) -> bool {
         && !(hints.is_in_cursor && pg_sys::contain_mutable_functions(bound))
 }
 
-/// Appends the ids of the executor's own parameters in `node` to `ids`, which is a `Vec<usize>`.
-#[pg_guard]
-unsafe extern "C-unwind" fn collect_parameter_ids(node: *mut Node, ids: *mut c_void) -> bool {
-    if node.as_ref().is_some_and(|node| node.type_ == NodeTag::T_Param)
-        && let pg_sys::Param { paramkind: pg_sys::ParamKind::PARAM_EXEC, paramid, .. } = *node.cast()
-    {
-        (*ids.cast::<Vec<usize>>()).push(paramid as usize);
-    }
-    pg_sys::expression_tree_walker(node, Some(collect_parameter_ids), ids)
+/// Returns the ids of the executor's own parameters in `expression`.
+unsafe fn list_parameter_ids(expression: *mut Node) -> Vec<usize> {
+    let mut ids = Vec::new();
+    contains_node(expression, |node| {
+        if (*node).type_ == NodeTag::T_Param
+            && let pg_sys::Param { paramkind: pg_sys::ParamKind::PARAM_EXEC, paramid, .. } = *node.cast()
+        {
+            ids.push(paramid as usize);
+        }
+        false
+    });
+    ids
 }
 
 unsafe fn convert_comparison(

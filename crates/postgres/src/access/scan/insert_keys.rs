@@ -4,10 +4,7 @@
 //! **Invariant.** A row takes its sequence values only after the earlier rows were inserted. While the input runs ahead,
 //! these calls return null, and `SequenceColumns::fill_row` evaluates its columns again when the executor asks for the row.
 
-use std::ffi::c_void;
-
 use foldhash::HashSet;
-use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Node, NodeTag, TupleTableSlot};
 
 use super::batch_locks::lock_absent_keys;
@@ -17,29 +14,25 @@ use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::relation::{self, TableLayout};
 use crate::access::sequence;
 use crate::pg::ffi;
+use crate::pg::nodes::contains_node;
 use crate::transaction;
 
 /// The input columns that call `nextval`, with their positions, in the order of evaluation. Lives in the query's memory.
 #[derive(Clone, Copy)]
 pub struct SequenceColumns(&'static [(usize, *mut pg_sys::ExprState)]);
 
-/// Adds the calls of `nextval` in `node` to the `Vec` at `calls`. Returns true if `node` could not be evaluated again later, or
-/// could fail for a null.
-#[pg_guard]
-unsafe extern "C-unwind" fn collect_calls(node: *mut Node, calls: *mut c_void) -> bool {
-    use NodeTag::{T_CoerceViaIO, T_Const, T_FuncExpr, T_List, T_OpExpr, T_RelabelType};
-    if pgrx::is_a(node, T_FuncExpr) && (*node.cast::<pg_sys::FuncExpr>()).funcid.to_u32() == pg_sys::F_NEXTVAL {
-        (*calls.cast::<Vec<*mut Node>>()).push(node);
-    }
-    !node.is_null()
-        && (!matches!((*node).type_, T_CoerceViaIO | T_Const | T_FuncExpr | T_List | T_OpExpr | T_RelabelType)
-            || pg_sys::expression_tree_walker(node, Some(collect_calls), calls))
-}
-
 /// Returns the only call of `nextval` in `expression`, if the rest consists of constants and strict functions.
 unsafe fn find_sequence_call(expression: *mut Node) -> Option<*mut Node> {
-    let mut calls = Vec::<*mut Node>::new();
-    (!collect_calls(expression, (&raw mut calls).cast())).then_some(())?;
+    use NodeTag::{T_CoerceViaIO, T_Const, T_FuncExpr, T_List, T_OpExpr, T_RelabelType};
+    let mut calls = Vec::new();
+    // Any other node could not be evaluated again later, or could fail for a null.
+    let has_other_node = contains_node(expression, |node| {
+        if (*node).type_ == T_FuncExpr && (*node.cast::<pg_sys::FuncExpr>()).funcid.to_u32() == pg_sys::F_NEXTVAL {
+            calls.push(node);
+        }
+        !matches!((*node).type_, T_CoerceViaIO | T_Const | T_FuncExpr | T_List | T_OpExpr | T_RelabelType)
+    });
+    (!has_other_node).then_some(())?;
     let &[call] = &calls[..] else { return None };
     let argument = ffi::iter_pointers::<pg_sys::Const>((*call.cast::<pg_sys::FuncExpr>()).args).next()?;
     let is_ordered = pgrx::is_a(argument.cast(), NodeTag::T_Const)
@@ -143,7 +136,7 @@ impl SequenceColumns {
                 && !super::has_other_trigger(target.ri_RelationDesc, pg_sys::TRIGGER_TYPE_INSERT)
                 && ![plan.returningLists, plan.withCheckOptionLists]
                     .into_iter()
-                    .any(|list| may_expression_wait(list.cast(), std::ptr::null_mut()));
+                    .any(|list| may_expression_wait(list.cast()));
         let _switch = ffi::ContextSwitch::new((*statement.ps.state).es_query_cxt);
         let compile_column = |(position, expression): (usize, *mut Node)| {
             (position, pg_sys::ExecInitExpr(expression.cast(), std::ptr::null_mut()))

@@ -160,7 +160,7 @@ unsafe fn get_scanned_query(node: *mut PlanState) -> Option<*mut PlanState> {
 unsafe fn may_expressions_lock_rows(node: *mut PlanState) -> bool {
     let plan = &*(*node).plan;
     let has_parameters_only_in_keys = plan.type_ == NodeTag::T_IndexScan
-        && ![plan.targetlist, plan.qual].into_iter().any(|list| has_executor_parameter(list.cast(), null_mut()));
+        && ![plan.targetlist, plan.qual].into_iter().any(|list| has_executor_parameter(list.cast()));
     !has_parameters_only_in_keys && reads_locking_initial_plan(node)
         || ffi::iter_pointers::<pg_sys::SubPlanState>((*node).subPlan)
             .any(|subplan| may_lock_rows((*subplan).planstate, null_mut()))
@@ -231,7 +231,7 @@ unsafe fn get_operand_column(join: *mut pg_sys::Plan, operand: *mut Node) -> Opt
             get_operand_column(join, argument)
                 .filter(|_| pg_sys::exprCollation(argument) == pg_sys::exprCollation(operand))
         }
-        NodeTag::T_Param if (*join).type_ == NodeTag::T_NestLoop && has_executor_parameter(operand, null_mut()) => {
+        NodeTag::T_Param if (*join).type_ == NodeTag::T_NestLoop && has_executor_parameter(operand) => {
             let mut parameters =
                 ffi::iter_pointers::<pg_sys::NestLoopParam>((*join.cast::<pg_sys::NestLoop>()).nestParams);
             let parameter = parameters.find(|&each| (*each).paramno == (*operand.cast::<pg_sys::Param>()).paramid)?;
@@ -268,7 +268,7 @@ unsafe fn list_join_keys(
         (operation.opno.to_u32() < pg_sys::FirstGenbkiObjectId).then_some(())?;
         let (left_column, right_column) = (get_operand_column(plan, left)?, get_operand_column(plan, right)?);
         match (is_loop, locking_side == outer) {
-            (true, _) if has_executor_parameter(left, null_mut()) => Some((left_column, right_column)),
+            (true, _) if has_executor_parameter(left) => Some((left_column, right_column)),
             (true, _) => Some((right_column, left_column)),
             (false, true) => Some((left_column, find_target_column(inner, right_column, target)?)),
             (false, false) => Some((right_column, find_target_column(outer, left_column, target)?)),

@@ -26,7 +26,7 @@ pub unsafe fn iter_actions(target: &ResultRelInfo) -> impl Iterator<Item = &pg_s
 unsafe fn can_evaluate_twice<T>(expression: *mut T) -> bool {
     !needs_row_order(expression.cast())
         && !pg_sys::contain_subplans(expression.cast())
-        && !has_executor_parameter(expression.cast(), std::ptr::null_mut())
+        && !has_executor_parameter(expression.cast())
 }
 
 /// `ExecProject`. The result lasts until the next call.

@@ -101,8 +101,7 @@ unsafe fn is_plain_function(function: Oid, table: pg_sys::Relation) -> bool {
 pub unsafe fn is_plain_trigger(table: pg_sys::Relation, trigger: &pg_sys::Trigger) -> bool {
     trigger.tgtype as u32 & BEFORE_ROW == BEFORE_ROW
         && is_plain_function(trigger.tgfoid, table)
-        && (trigger.tgqual.is_null()
-            || !super::may_expression_wait(pg_sys::stringToNode(trigger.tgqual).cast(), std::ptr::null_mut()))
+        && (trigger.tgqual.is_null() || !super::may_expression_wait(pg_sys::stringToNode(trigger.tgqual).cast()))
 }
 
 /// Returns whether `table` has a BEFORE row trigger that is not plain, for `event`: `TRIGGER_TYPE_INSERT` or `TRIGGER_TYPE_UPDATE`.

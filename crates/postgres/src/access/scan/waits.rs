@@ -12,6 +12,7 @@ use pgrx::pg_sys::{self, ModifyTableState, Node, NodeTag, Oid, PlanState, Result
 use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::relation;
 use crate::pg::ffi;
+use crate::pg::nodes::{calls_function, contains_node};
 
 /// The volatile functions that are common in bulk statements and take no lock of another transaction.
 const NONWAITING_FUNCTIONS: [u32; 6] = [
@@ -32,7 +33,7 @@ pub unsafe fn has_other_waits(root: *mut PlanState) -> bool {
 #[pg_guard]
 unsafe extern "C-unwind" fn may_node_wait(node: *mut PlanState, has_locking_node: *mut c_void) -> bool {
     let is_second_locking_node = || has_locking_node.cast::<bool>().replace(true);
-    let has_waiting_call = |list: *mut pg_sys::List| may_expression_wait(list.cast(), std::ptr::null_mut());
+    let has_waiting_call = |list: *mut pg_sys::List| may_expression_wait(list.cast());
     let plan = (*node).plan;
     let may_wait = match (*plan).type_ {
         NodeTag::T_LockRows => !skips_locked_rows(plan) && is_second_locking_node(),
@@ -63,16 +64,12 @@ unsafe extern "C-unwind" fn may_node_wait(node: *mut PlanState, has_locking_node
 }
 
 /// Only a volatile function can write or lock.
-#[pg_guard]
-pub unsafe extern "C-unwind" fn may_expression_wait(node: *mut Node, context: *mut c_void) -> bool {
-    #[pg_guard]
-    unsafe extern "C-unwind" fn may_function_wait(function: Oid, _context: *mut c_void) -> bool {
+pub unsafe fn may_expression_wait(expression: *mut Node) -> bool {
+    unsafe fn may_function_wait(function: Oid) -> bool {
         pg_sys::func_volatile(function) as u8 == pg_sys::PROVOLATILE_VOLATILE
             && !NONWAITING_FUNCTIONS.contains(&function.to_u32())
     }
-    !node.is_null()
-        && (pg_sys::check_functions_in_node(node, Some(may_function_wait), context)
-            || pg_sys::expression_tree_walker(node, Some(may_expression_wait), context))
+    contains_node(expression, |node| calls_function(node, may_function_wait))
 }
 
 /// Returns whether `plan` locks the rows of one table with SKIP LOCKED.
@@ -94,8 +91,8 @@ unsafe fn may_change_wait(node: &ModifyTableState, is_plain_insert: bool) -> boo
             // The duplicate checks of a MERGE run before its next matched row.
             || super::merge::iter_actions(target).any(|action| {
                 may_action_wait(target, action.commandType, action.updateColnos)
-                    || may_expression_wait(action.qual, std::ptr::null_mut())
-                    || may_expression_wait(action.targetList.cast(), std::ptr::null_mut())
+                    || may_expression_wait(action.qual)
+                    || may_expression_wait(action.targetList.cast())
             })
     })
 }

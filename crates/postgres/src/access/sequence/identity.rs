@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, CoercionForm, Node, NodeTag, Oid};
 
 use crate::pg::error::Report;
 use crate::pg::ffi::{get_attributes, iter_integers, iter_pointers};
+use crate::pg::nodes::contains_node;
 use crate::transaction::catalog::OpenRelation;
 
 /// Marks a call of `nextval` for an identity column, which needs no privilege on the sequence. SQL text cannot
@@ -34,7 +35,7 @@ unsafe fn build_call(function: u32, result_type: Oid, argument: *mut c_void, for
 
 #[pg_guard]
 unsafe extern "C-unwind" fn replace_next_value(node: *mut Node, context: *mut c_void) -> *mut Node {
-    if node.is_null() {
+    if !has_next_value(node) {
         return node;
     }
     match (*node).type_ {
@@ -59,21 +60,14 @@ unsafe extern "C-unwind" fn replace_next_value(node: *mut Node, context: *mut c_
     }
 }
 
-#[pg_guard]
-unsafe extern "C-unwind" fn has_next_value(node: *mut Node, context: *mut c_void) -> bool {
-    !node.is_null()
-        && match (*node).type_ {
-            NodeTag::T_Query => pg_sys::query_tree_walker_impl(node.cast(), Some(has_next_value), context, 0),
-            NodeTag::T_NextValueExpr => true,
-            _ => pg_sys::expression_tree_walker_impl(node, Some(has_next_value), context),
-        }
+unsafe fn has_next_value(node: *mut Node) -> bool {
+    contains_node(node, |node| (*node).type_ == NodeTag::T_NextValueExpr)
 }
 
-/// Returns `query`, or a copy in which identity columns call `nextval`.
+/// Returns `query`, or a version in which identity columns call `nextval`, and that shares its other subtrees.
 pub unsafe fn replace_identity_values(query: *mut pg_sys::Query) -> *mut pg_sys::Query {
     let may_write = (*query).commandType != pg_sys::CmdType::CMD_SELECT || (*query).hasModifyingCTE;
-    let has_identity = may_write && has_next_value(query.cast(), null_mut());
-    if has_identity { replace_next_value(query.cast(), null_mut()).cast() } else { query }
+    if may_write { replace_next_value(query.cast(), null_mut()).cast() } else { query }
 }
 
 /// Runs a COPY FROM into a table with identity columns. Returns false for any other statement.
@@ -125,7 +119,7 @@ pub unsafe fn run_copy(
     // PostgreSQL leaves the default of a dropped column uninitialized.
     for column in get_attributes((*table.0).rd_att).iter().filter(|column| !column.attisdropped) {
         let default = &mut *waterline_get_copy_defaults(copy).add(column.attnum as usize - 1);
-        if !default.is_null() && has_next_value((**default).expr.cast(), null_mut()) {
+        if !default.is_null() && has_next_value((**default).expr.cast()) {
             *default = pg_sys::ExecInitExpr(replace_next_value((**default).expr.cast(), null_mut()).cast(), null_mut());
         }
     }

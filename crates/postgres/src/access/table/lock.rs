@@ -207,6 +207,9 @@ pub unsafe fn lock_version(
         (Some(row_move), ..) => Outcome::Moved(row_move),
         (None, Some(write_command), _) => return Outcome::ChangedBySelf(write_command),
         (None, None, Some(Row { origin, row: new_row })) if own_writes.is_empty() => {
+            if crate::access::executor::rechecks_with_weaker_lock(mode) {
+                transaction::with(|transaction| block_on(transaction.release_locks_since(mark)));
+            }
             return Outcome::Updated(Handle { table: layout.id, origin, key: row.key.clone(), row: new_row });
         }
         // A rollback to a savepoint has undone the version.
