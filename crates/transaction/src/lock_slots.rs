@@ -5,6 +5,7 @@
 //!
 //! **Invariant.** For one slot number, `try_claim` and `try_revoke` never both succeed, because each changes the slot with
 //! one compare-and-swap in `try_set_state`. The slots form a ring, and an overwritten slot can no longer be revoked.
+//! So the transaction has its unclaimed locks released before it reuses their slots.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -15,7 +16,7 @@ use waterline_types::Result;
 use crate::shared_memory::SharedMemory;
 
 /// Holds two batches of a DELETE from a table with three unique indexes besides its primary key.
-const SLOT_COUNT: usize = 16 * 1024;
+pub const SLOT_COUNT: usize = 16 * 1024;
 /// The number of the next slot.
 const NEXT_NUMBER_INDEX: usize = SLOT_COUNT;
 /// No overwritten slot with this number or a higher one was revoked.
@@ -107,6 +108,11 @@ impl LockSlots {
             value if value >> STATE_BITS == number => value == encode_slot(number, SlotState::Revoked),
             _ => number < self.get_words()[MIN_UNREVOKED_NUMBER_INDEX].load(SeqCst),
         }
+    }
+
+    /// Returns whether the slot is neither claimed, revoked nor overwritten.
+    pub(crate) fn is_unclaimed(&self, number: SlotNumber) -> bool {
+        self.get_slot(number).load(SeqCst) == encode_slot(number, SlotState::Provisional)
     }
 
     /// Returns whether `try_revoke` would succeed now.

@@ -2,17 +2,21 @@
 //!
 //! **Invariant.** No request locks or commits while an earlier release is in progress. That wait can be canceled.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
-use waterline_protocol::page::Release;
+use waterline_protocol::page::{PollLockConflicts, Release};
+use waterline_transaction::lock_slots::SlotNumber;
 use waterline_types::{Result, ShardSet};
 
 use super::Channel;
 use super::commit::ROLLBACK_WAIT;
 use crate::cluster::{Router, Target};
 use crate::request::Reply;
+
+/// Bounds the wait for an owner that does not answer. A cancel request ends it earlier.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct PendingRelease {
     request_numbers: RangeInclusive<u32>,
@@ -42,6 +46,23 @@ impl Channel {
             }
         }
         Ok(Reply::Done)
+    }
+
+    /// Sends the revocations that a conflict on each lock would cause. An owner answers that poll when the resolver's next one
+    /// replaces it. If the call fails, the locks are held until a conflict revokes them or the transaction ends.
+    pub(super) async fn release_unclaimed_locks(&mut self, slot_numbers: Range<SlotNumber>) -> Reply {
+        if let Some(transaction) = &self.open_transaction
+            && let Some(requests) = &transaction.provisional_requests
+        {
+            let poll =
+                PollLockConflicts { session: transaction.id.session, resolutions: requests.revoke_slots(slot_numbers) };
+            let (router, shards) = (&self.client.0.router, transaction.requested_shards);
+            if !poll.resolutions.is_empty() {
+                let call = router.call_shards(shards, Target::LockOwner, |_| poll.clone(), |_, _| Ok(()));
+                let _ = tokio::time::timeout(REVOCATION_TIMEOUT, call).await;
+            }
+        }
+        Reply::Done
     }
 
     /// Cancel safe.

@@ -1,11 +1,11 @@
 //! Resolves the conflicts that lock owners report for the provisional locks of this client. See [`waterline_transaction::lock_slots`].
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use waterline_protocol::page::{LockConflict, LockWait, PageRequest, PollLockConflicts, Resolution};
@@ -146,6 +146,29 @@ impl ProvisionalRequests {
         history.max_number = *request.request_numbers.end();
         history.requests.push_back(request);
         Some(LockWait::Provisional { min_number: history.min_number })
+    }
+
+    /// Revokes the unclaimed slots among `numbers`. Returns the resolutions that release their locks, newest first, because
+    /// an owner searches a transaction's locks from the end.
+    pub fn revoke_slots(&self, numbers: Range<SlotNumber>) -> Vec<(LockConflict, Resolution)> {
+        let history = self.history.lock();
+        let iter_slots = || {
+            let requests = history.requests.iter();
+            requests.flat_map(|request| request.iter_slots().map(|(number, hash)| (&request.slots, number, hash)))
+        };
+        let revoked_slots =
+            iter_slots().filter(|(slots, number, _)| numbers.contains(number) && slots.try_revoke(*number));
+        let key_hashes = Vec::from_iter(revoked_slots.map(|(_, _, hash)| hash));
+        // A key stays locked if another request has a slot for it that was claimed.
+        let mut released_hashes = HashSet::from_iter(key_hashes.iter().copied());
+        for (slots, number, hash) in iter_slots() {
+            if released_hashes.contains(&hash) && !slots.try_revoke(number) {
+                released_hashes.remove(&hash);
+            }
+        }
+        let resolution = Resolution::Revoked(history.min_number..=history.max_number);
+        let key_hashes = key_hashes.into_iter().rev().filter(|hash| released_hashes.remove(hash));
+        key_hashes.map(|key_hash| (LockConflict { holder: self.id, key_hash }, resolution.clone())).collect()
     }
 
     /// The owners must have confirmed the release of `numbers`.

@@ -9,7 +9,7 @@ use waterline_types::{Result, RowVersion, TableId};
 
 use super::Transaction;
 use super::mode::Access;
-use crate::lock_slots::SlotNumber;
+use crate::lock_slots::{SLOT_COUNT, SlotNumber};
 use crate::request::{LockRequest, Request};
 use crate::{Row, Storage, WaitPolicy};
 
@@ -46,6 +46,26 @@ impl<S: Storage> Transaction<S> {
         })
     }
 
+    /// Returns whether `release_unclaimed_locks` may have work to do.
+    #[inline]
+    pub fn may_have_unclaimed_locks(&self) -> bool {
+        !self.provisional_slots.is_empty()
+    }
+
+    /// Releases the provisional locks that the caller has not claimed. Makes no request if there are none.
+    pub async fn release_unclaimed_locks(&mut self) -> Result<()> {
+        self.release_unclaimed_below(self.provisional_slots.end).await
+    }
+
+    async fn release_unclaimed_below(&mut self, end: SlotNumber) -> Result<()> {
+        let numbers = self.provisional_slots.start..end.min(self.provisional_slots.end);
+        self.provisional_slots.start = numbers.start.max(numbers.end);
+        if self.storage.get_lock_slots().is_some_and(|slots| numbers.clone().any(|number| slots.is_unclaimed(number))) {
+            self.execute_request(Access::Independent, |_| Request::ReleaseUnclaimed(numbers)).await?;
+        }
+        Ok(())
+    }
+
     /// Also returns the slot of the first target.
     pub(super) async fn prepare_provisional_request(
         &mut self,
@@ -55,8 +75,15 @@ impl<S: Storage> Transaction<S> {
         self.check_inserts().await?;
         self.end_attempt().await?;
         self.has_provisional_locks = true;
+        let slot_count = targets.len() as u64;
+        self.release_unclaimed_below((self.provisional_slots.end + slot_count).saturating_sub(SLOT_COUNT as u64))
+            .await?;
         let slot_range = self.storage.get_lock_slots().map(|slots| slots.allocate_range(targets.len()));
         let first_slot = slot_range.as_ref().map(|range| range.first_number);
+        if let Some(first_slot) = first_slot {
+            let start = if self.provisional_slots.is_empty() { first_slot } else { self.provisional_slots.start };
+            self.provisional_slots = start..first_slot + slot_count;
+        }
         Ok((LockRequest { slot_range, ..self.build_lock_request(targets, WaitPolicy::NoWait) }, first_slot))
     }
 

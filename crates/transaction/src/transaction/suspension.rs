@@ -69,6 +69,7 @@ impl<S: Storage> Transaction<S> {
             violation,
             lock_upgrades,
             has_provisional_locks,
+            provisional_slots: _,
             repeatable_insert_lsn,
             new_tables,
             catalog_changes,

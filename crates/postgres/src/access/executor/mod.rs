@@ -166,6 +166,15 @@ unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step:
         resume_unwind(panic);
     }
     pool::check_changed_settings();
+    // Outside a block the commit follows. A function's unclaimed locks stay revocable until its caller ends.
+    if kind != StatementKind::PartialQuery
+        && QUERY_DEPTH.get() == 0
+        && !query.is_null()
+        && transaction::with_active(|transaction| transaction.may_have_unclaimed_locks()) == Some(true)
+        && pg_sys::IsTransactionBlock()
+    {
+        transaction::with(|transaction| waterline_ipc::block_on(transaction.release_unclaimed_locks()));
+    }
     let defers_checks = || {
         transaction::with_active(|transaction| transaction.can_defer_checks()) == Some(true)
             || query.as_ref().is_some_and(|query| pool::checks::try_defer_checks(query))

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use pgrx::pg_sys::{ItemPointerData, Relation};
 use waterline_ipc::block_on;
+use waterline_transaction::lock_slots::SLOT_COUNT;
 use waterline_transaction::{LockMode, Origin, Row, WaitPolicy};
 use waterline_types::{ErrorKind, Lsn, Result, TableId};
 
@@ -20,6 +21,13 @@ use crate::transaction::{handle, snapshot, speculation};
 
 pub const MAX_BATCH_ROWS: usize = 2048;
 pub const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
+
+/// Returns how many rows of `table` a batch may have. The locks of two batches must fit into the slots, or those of the
+/// first would be released before their use.
+pub unsafe fn get_max_batch_rows(table: Relation) -> usize {
+    let locks_per_row = 1 + iter_locked_indexes(&relation::get_layout(table), LockMode::InsertOrDelete).count();
+    (SLOT_COUNT / (2 * locks_per_row)).clamp(1, MAX_BATCH_ROWS)
+}
 
 /// The leading rows of a batch that are locked together. It shrinks around a row that another transaction holds, so
 /// that such a row costs a few dozen requests instead of one for each row of its batch.

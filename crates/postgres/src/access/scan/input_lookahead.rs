@@ -13,7 +13,8 @@ use waterline_transaction::LockMode;
 use waterline_types::TableId;
 
 use super::batch_locks::{
-    LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_absent_keys, lock_all_or_none, lock_conflict_keys,
+    LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, get_max_batch_rows, lock_absent_keys, lock_all_or_none,
+    lock_conflict_keys,
 };
 use super::early_errors::{PostponedError, postpone_error};
 use super::insert_keys::SequenceColumns;
@@ -238,7 +239,7 @@ impl InputLookahead {
     unsafe fn run_input(&mut self) {
         let (node, run_node) = (self.node, self.run_node);
         let memory_limit_bytes = (*self.slot_context).mem_allocated + MAX_BATCH_BYTES;
-        let needed_count = self.count_needed_rows();
+        let needed_count = self.count_needed_rows().min(get_max_batch_rows(self.tables[0].1));
         while self.buffered_count < needed_count
             && (*self.slot_context).mem_allocated < memory_limit_bytes
             && !self.has_reached_end

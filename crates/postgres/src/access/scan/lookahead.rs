@@ -8,7 +8,7 @@ use waterline_ipc::block_on;
 use waterline_types::TableId;
 
 use super::RowReader;
-use super::batch_locks::{LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, start_target_locks};
+use super::batch_locks::{LockWindow, MAX_BATCH_BYTES, RowLocking, get_max_batch_rows, start_target_locks};
 use super::early_errors::{PostponedError, needs_row_order, postpone_error};
 use crate::access::slot;
 use crate::pg::codec::RowCodec;
@@ -95,8 +95,8 @@ impl Lookahead {
         identifiers: &mut Vec<ItemPointerData>,
     ) {
         let (slot, context) = ((*self.node).ss_ScanTupleSlot, (*self.node).ps.ps_ExprContext);
-        let mut byte_count = 0;
-        while identifiers.len() < MAX_BATCH_ROWS
+        let (max_row_count, mut byte_count) = (get_max_batch_rows((*self.node).ss_currentRelation), 0);
+        while identifiers.len() < max_row_count
             && byte_count < MAX_BATCH_BYTES
             && let Some((_, row)) = reader.next_row()
         {
