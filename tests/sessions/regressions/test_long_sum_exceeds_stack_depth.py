@@ -1,7 +1,6 @@
 """An expression that PostgreSQL evaluates with the default `max_stack_depth` must not exceed that limit."""
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres

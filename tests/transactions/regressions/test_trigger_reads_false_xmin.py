@@ -60,6 +60,15 @@ def test_conditions_and_policies_are_refused(cluster: Cluster) -> None:
                 session.execute(sql.encode())
 
 
+def test_on_conflict_recognizes_own_rows(cluster: Cluster) -> None:
+    """PostgreSQL's executor reads `xmin` of a conflicting row that the statement cannot see."""
+    with cluster.connect_postgres() as session:
+        session.execute("CREATE TABLE t (id int PRIMARY KEY); SET default_transaction_isolation = 'repeatable read'")
+        assert session.execute("INSERT INTO t VALUES (1), (1) ON CONFLICT DO NOTHING").rowcount == 1
+        with pytest.raises(psycopg.errors.CardinalityViolation):
+            session.execute("INSERT INTO t VALUES (2), (2) ON CONFLICT (id) DO UPDATE SET id = 2")
+
+
 def test_own_version_on_stock_postgres_control() -> None:
     with run_stock_postgres() as url:
         check_history(url, "BEFORE", OTHER_WRITER_BY_XMIN)
