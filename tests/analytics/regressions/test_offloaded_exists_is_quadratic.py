@@ -40,6 +40,14 @@ def test_largest_order_of_each_region(cluster: Cluster) -> None:
     assert fetch_outcome(cluster, "") == EXPECTED_ROWS
 
 
+def test_largest_order_by_an_outer_join(cluster: Cluster) -> None:
+    sql = """SELECT orders.region, count(*) FROM orders
+             LEFT JOIN orders AS other ON other.region = orders.region AND other.amount > orders.amount
+             WHERE other.amount IS NULL GROUP BY 1 ORDER BY 1"""
+    assert "Not Offloaded" in str(cluster.query(f"EXPLAIN {sql}"))
+    assert cluster.query(sql) == EXPECTED_ROWS
+
+
 @pytest.mark.parametrize(
     "condition",
     [

@@ -6,7 +6,7 @@
 use std::ffi::c_void;
 
 use pgrx::pg_guard;
-use pgrx::pg_sys::{self, Node, NodeTag, Query, RTEKind, RangeTblEntry, SubLink, SubLinkType};
+use pgrx::pg_sys::{self, JoinExpr, Node, NodeTag, Query, RTEKind, RangeTblEntry, SubLink, SubLinkType};
 
 use super::query::get_range_entry;
 use crate::access::column_statistics::ColumnStatistics;
@@ -16,8 +16,9 @@ use crate::pg::ffi;
 /// The most inner rows that a query server may compare with one outer row.
 const MAX_CANDIDATE_COUNT: f32 = 200.0;
 
-pub unsafe fn has_quadratic_subquery(query: *mut Query) -> bool {
-    find_quadratic_subquery(query.cast(), std::ptr::null_mut())
+/// If the local plan `has_anti_join`, an outer join may stand for NOT EXISTS, as in `LEFT JOIN ... WHERE key IS NULL`.
+pub unsafe fn has_quadratic_subquery(query: *mut Query, mut has_anti_join: bool) -> bool {
+    find_quadratic_subquery(query.cast(), (&raw mut has_anti_join).cast())
 }
 
 #[pg_guard]
@@ -26,13 +27,13 @@ unsafe extern "C-unwind" fn find_quadratic_subquery(node: *mut Node, context: *m
         None => false,
         Some(NodeTag::T_Query) => pg_sys::query_tree_walker(node.cast(), Some(find_quadratic_subquery), context, 0),
         Some(NodeTag::T_SubLink) if is_quadratic(&*node.cast()) => true,
+        Some(NodeTag::T_JoinExpr) if *context.cast::<bool>() && is_pairwise_outer_join(&*node.cast()) => true,
         Some(_) => pg_sys::expression_tree_walker(node, Some(find_quadratic_subquery), context),
     }
 }
 
 unsafe fn is_quadratic(link: &SubLink) -> bool {
     let query = &*link.subselect.cast::<Query>();
-    let mut pending_conditions = vec![query.jointree.as_ref().map_or(std::ptr::null_mut(), |tree| tree.quals)];
     let mut has_pairwise_condition = match link.subLinkType {
         SubLinkType::ANY_SUBLINK => get_join_estimator(link.testexpr) != Some(pg_sys::F_EQJOINSEL),
         SubLinkType::ALL_SUBLINK => get_join_estimator(link.testexpr) != Some(pg_sys::F_NEQJOINSEL),
@@ -45,14 +46,9 @@ unsafe fn is_quadratic(link: &SubLink) -> bool {
         _ => None,
     }
     .unwrap_or(f32::INFINITY);
-    while let Some(condition) = pending_conditions.pop() {
+    for condition in list_conjuncts(query.jointree.as_ref().map_or(std::ptr::null_mut(), |tree| tree.quals)) {
         if !pg_sys::contain_vars_of_level(condition, 0) || !pg_sys::contain_vars_of_level(condition, 1) {
             continue;
-        } else if (*condition).type_ == NodeTag::T_BoolExpr
-            && let operation = &*condition.cast::<pg_sys::BoolExpr>()
-            && operation.boolop == pg_sys::BoolExprType::AND_EXPR
-        {
-            pending_conditions.extend(ffi::iter_pointers::<Node>(operation.args));
         } else if let Some(key) = find_inner_key(condition) {
             candidate_count = candidate_count.min(estimate_max_group_size(query, key).unwrap_or(f32::INFINITY));
         } else {
@@ -60,6 +56,31 @@ unsafe fn is_quadratic(link: &SubLink) -> bool {
         }
     }
     has_pairwise_condition && candidate_count > MAX_CANDIDATE_COUNT
+}
+
+unsafe fn is_pairwise_outer_join(join: &JoinExpr) -> bool {
+    let is_pairwise = |condition: *mut Node| {
+        get_join_estimator(condition) != Some(pg_sys::F_EQJOINSEL)
+            && pg_sys::bms_num_members(pg_sys::pull_varnos(std::ptr::null_mut(), condition)) > 1
+    };
+    join.jointype != pg_sys::JoinType::JOIN_INNER && list_conjuncts(join.quals).into_iter().any(is_pairwise)
+}
+
+/// Also splits nested ANDs, which the parser keeps.
+unsafe fn list_conjuncts(condition: *mut Node) -> Vec<*mut Node> {
+    let (mut pending_conditions, mut conjuncts) =
+        (Vec::from_iter((!condition.is_null()).then_some(condition)), Vec::new());
+    while let Some(condition) = pending_conditions.pop() {
+        if (*condition).type_ == NodeTag::T_BoolExpr
+            && let operation = &*condition.cast::<pg_sys::BoolExpr>()
+            && operation.boolop == pg_sys::BoolExprType::AND_EXPR
+        {
+            pending_conditions.extend(ffi::iter_pointers::<Node>(operation.args));
+        } else {
+            conjuncts.push(condition);
+        }
+    }
+    conjuncts
 }
 
 unsafe fn get_join_estimator(condition: *mut Node) -> Option<u32> {

@@ -1,6 +1,6 @@
 //! Estimates from the local plan whether a query server would be faster.
 
-use pgrx::pg_sys::{self, Bitmapset, Expr, NodeTag, Plan, PlannedStmt, Query};
+use pgrx::pg_sys::{self, Bitmapset, Expr, JoinType, NodeTag, Plan, PlannedStmt, Query};
 
 use super::Result;
 use super::correlation::has_quadratic_subquery;
@@ -22,6 +22,7 @@ pub struct ReadEstimate {
     range_parameters: *mut Bitmapset,
     /// The results of uncorrelated subqueries. The other executor parameters come from outer rows.
     constant_parameters: *mut Bitmapset,
+    has_anti_join: bool,
 }
 
 impl ReadEstimate {
@@ -43,8 +44,8 @@ impl ReadEstimate {
         } else if !pg_sys::bms_is_subset(self.range_parameters, self.constant_parameters) {
             Err("an index serves a join without an equality, for which a query server compares all pairs of rows"
                 .to_owned())
-        } else if has_quadratic_subquery(query) {
-            Err("a subquery has a condition other than an equality, for which a query server compares many pairs of rows"
+        } else if has_quadratic_subquery(query, self.has_anti_join) {
+            Err("a subquery or anti join has a condition other than an equality, for which a query server compares many pairs"
                 .to_owned())
         } else {
             Ok(())
@@ -60,6 +61,8 @@ impl ReadEstimate {
                 self.constant_parameters = pg_sys::bms_add_member(self.constant_parameters, id);
             }
         }
+        self.has_anti_join |= matches!(node.type_, NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin)
+            && matches!((*plan.cast::<pg_sys::Join>()).jointype, JoinType::JOIN_ANTI | JoinType::JOIN_RIGHT_ANTI);
         let mut add_child = |child| self.add_plan(statement, child, loop_count);
         match node.type_ {
             NodeTag::T_SeqScan | NodeTag::T_IndexScan | NodeTag::T_BitmapHeapScan => {
