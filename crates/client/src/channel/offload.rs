@@ -7,9 +7,10 @@ use super::Channel;
 use crate::request::Reply;
 
 impl Channel {
-    /// Starts `request`, or continues the running statement if it is `None`.
+    /// Starts `request`, or continues the running statement if it is `None`. A request without SQL only ends that statement.
     pub(super) async fn fetch_offload_reply(&mut self, request: Option<Box<OffloadRequest>>) -> Result<Reply> {
         let (reply, statement) = match (request, self.offloaded_statement.take()) {
+            (Some(request), _) if request.sql.is_empty() => return Ok(Reply::Done),
             (Some(request), abandoned_statement) => {
                 drop(abandoned_statement);
                 self.snapshot_guard.hold(request.lsn);

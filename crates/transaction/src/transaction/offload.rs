@@ -24,6 +24,20 @@ impl<S: Storage> Transaction<S> {
         self.request_offload_reply(None).await
     }
 
+    /// Ends the running statement, if there is one, by replacing it with an empty one.
+    pub async fn cancel_offload(&mut self) {
+        let request = OffloadRequest {
+            sql: String::new(),
+            lsn: self.min_snapshot_lsn,
+            database: String::new(),
+            time_zone: String::new(),
+            tables: Vec::new(),
+            result_type_oids: Vec::new(),
+        };
+        // This fails only without the gateway, which then has dropped the statement.
+        let _ = self.execute_request(Access::Independent, |_| Request::Offload(Some(Box::new(request)))).await;
+    }
+
     async fn request_offload_reply(&mut self, request: Option<Box<OffloadRequest>>) -> Result<OffloadReply> {
         let reply = self.execute_request(Access::Pessimistic, |_| Request::Offload(request)).await?;
         expect_reply!(reply, Reply::Offload(reply) => Ok(reply))

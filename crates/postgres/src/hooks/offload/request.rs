@@ -107,6 +107,19 @@ pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) ->
     })
 }
 
+/// Dropping it cancels the statement on its query server. The transaction can outlive an error, in a savepoint.
+struct RemoteStatement {
+    is_running: bool,
+}
+
+impl Drop for RemoteStatement {
+    fn drop(&mut self) {
+        if self.is_running {
+            transaction::with_active(|transaction| block_on(transaction.cancel_offload()));
+        }
+    }
+}
+
 /// The local plan may need no temporary file. PostgreSQL raises this error before it writes, and holds no lock then.
 unsafe fn catch_temp_file_limit(store_rows: impl FnOnce()) -> Result<()> {
     let _switch = ffi::ContextSwitch::new(pg_sys::CurrentMemoryContext);
@@ -133,8 +146,10 @@ pub unsafe fn fetch_rows(
     store: *mut pg_sys::Tuplestorestate,
 ) -> Result<String> {
     let mut decoders: Vec<_> = request.result_type_oids.iter().map(|&oid| ValueDecoder::new(oid.into())).collect();
+    let mut statement = RemoteStatement { is_running: true };
     let mut reply = transaction::with(|transaction| block_on(transaction.start_offload(request)));
     loop {
+        statement.is_running = matches!(reply, OffloadReply::Rows(_));
         let mut rows = match &reply {
             OffloadReply::Rows(rows) => &rows[..],
             OffloadReply::Finished { node_name } => return Ok(node_name.clone()),
