@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use waterline_client::{Client, ScanOptions, Snapshot};
 use waterline_compute::table_rewrite::rewrite_table;
-use waterline_metadata::verify::has_table_name;
+use waterline_metadata::verify::{format_table_name, has_table_name};
 use waterline_protocol::analytics::{Tables, collect_partitions};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::page::{PageRequest, PurgeLayers};
@@ -54,6 +54,19 @@ async fn drop_unmaintained_indexes(config: &ClusterConfig, control: &ControlStat
         let mut transaction = Client::connect(config, "purge", 0).await?.open_transaction();
         indexes.into_iter().for_each(|&id| transaction.add_catalog_change(CatalogChange::DropTable(id)));
         transaction.commit(control.schema_lsn).await?;
+    }
+    Ok(())
+}
+
+/// The staged files of a load may hold rows that were since inserted by other means, and deleted.
+fn require_no_open_load(control: &ControlState, tables: &[TableId]) -> Result<()> {
+    for table in tables.iter().map(|id| &control.tables[id]).filter(|table| table.index.is_none()) {
+        ensure!(
+            !control.bulk.jobs.values().any(|job| job.definition.tables.contains(&table.id)),
+            "{0} has an unfinished load, whose files may hold deleted rows; complete it or run `waterline load {0} --abort`, \
+             and run the purge again",
+            format_table_name(table)
+        );
     }
     Ok(())
 }
@@ -113,7 +126,9 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let tables = list_tables(&control.tables, &arguments.table)?;
     drop_unmaintained_indexes(&config, &control, &tables).await?;
     // The cluster does everything from here on. The rest of the command only hastens it and waits.
+    let load_result = require_no_open_load(&control, &tables);
     let lsn = log.submit(Record::RequestPurge(tables)).await?.lsn;
+    load_result?;
     key_result.context("the rows' keys may still hold the values of a dropped primary key; run the purge again")?;
     let run_purge = async {
         request_fold(&config, &transport, lsn).await?;

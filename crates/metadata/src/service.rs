@@ -125,6 +125,7 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     tasks.spawn(maintenance::log_watermarks(service.node.clone()));
     tasks.spawn(maintenance::write_checkpoints(service.node.clone()));
     tasks.spawn(maintenance::finish_purges(service.node.clone()));
+    tasks.spawn(crate::abandoned_loads::abort_abandoned_loads(service.node.clone()));
     tasks.spawn(maintenance::collect_garbage(service.clone()));
     let handle_requests = async {
         while let Some(request) = requests.recv().await {

@@ -28,5 +28,6 @@ pub use error::{Error, ErrorKind, Result};
 pub use functions::{convert_to_wide_decimals, find_function, find_zoned_function, list_overloads};
 pub use kernel::{Call, Function, count_string_bytes};
 pub use reducers::{Reducer, create_reducer};
+pub use text::format_uuid;
 pub use time_zone::SessionZone;
 pub use types::{Bounds, Category, MAX_DECIMAL_PRECISION, Type};

@@ -4,15 +4,19 @@ use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
-use memchr::{memchr, memchr_iter, memchr3_iter};
+use anyhow::{Context, Result, bail, ensure};
+use memchr::{memchr, memchr_iter, memchr2_iter, memchr3_iter};
+use waterline_protocol::ClusterConfig;
 
-use super::destination::TableColumn;
+use super::destination::{Destination, TableColumn, run_query};
 use super::input::{Chunk, Content, Header, InputOptions, find_column};
+use super::settings::quote_literal;
 
 /// Twice the limit of a row, for binary values in hexadecimal.
 const MAX_RECORD_BYTES: usize = 2 * waterline_types::row::MAX_ROW_BYTES;
 const MAX_HEADER_BYTES: u64 = 1 << 20;
+/// The conversion of a header passes it in hexadecimal, as an argument of at most 128 KiB.
+const MAX_CONVERTED_HEADER_BYTES: usize = 60_000;
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 pub struct CsvFile {
@@ -26,6 +30,38 @@ pub struct CsvFile {
 
 fn count_bytes(byte: u8, text: &[u8]) -> usize {
     memchr_iter(byte, text).count()
+}
+
+pub fn append_quoted_field(csv: &mut Vec<u8>, text: &str) {
+    csv.push(b'"');
+    match memchr(b'"', text.as_bytes()) {
+        None => csv.extend_from_slice(text.as_bytes()),
+        Some(_) => csv.extend_from_slice(text.replace('"', "\"\"").as_bytes()),
+    }
+    csv.push(b'"');
+}
+
+/// Returns the records of `text`, each with its line end.
+fn iter_records(mut text: &[u8], terminator: u8) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let mut is_quoted = false;
+        let end = memchr2_iter(b'"', terminator, text).find(|&index| {
+            is_quoted ^= text[index] == b'"';
+            !is_quoted && text[index] == terminator
+        });
+        text.split_off(..end.map_or(text.len(), |end| end + 1)).filter(|record| !record.is_empty())
+    })
+}
+
+/// PostgreSQL converts `record`, because COPY defines the names and the content of the encodings.
+async fn convert_to_utf8(config: &ClusterConfig, database: &str, record: &[u8], encoding: &str) -> Result<Vec<u8>> {
+    ensure!(
+        record.len() <= MAX_CONVERTED_HEADER_BYTES,
+        "it exceeds {MAX_CONVERTED_HEADER_BYTES} bytes; use --header none or --header skip, or convert the file to UTF-8"
+    );
+    let (digits, encoding) = (hex::encode(record), quote_literal(encoding));
+    let query = format!("SELECT encode(convert(decode('{digits}', 'hex'), {encoding}, 'UTF8'), 'hex')");
+    Ok(hex::decode(run_query(config, database, &query).await?)?)
 }
 
 /// Returns the first record and its line end.
@@ -95,8 +131,13 @@ fn measure_complete_records(text: &[u8], terminator: u8) -> usize {
 
 impl CsvFile {
     /// Also returns the columns of the file.
-    pub fn open_file(path: &Path, options: &InputOptions, columns: &[TableColumn]) -> Result<(Self, Vec<TableColumn>)> {
-        let mut prefix = Vec::new();
+    pub async fn open_file(
+        path: &Path,
+        options: &InputOptions,
+        config: &ClusterConfig,
+        destination: &Destination,
+    ) -> Result<(Self, Vec<TableColumn>)> {
+        let (mut prefix, columns) = (Vec::new(), &destination.columns);
         File::open(path)?.take(MAX_HEADER_BYTES).read_to_end(&mut prefix)?;
         match prefix[..] {
             [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => bail!("it is encoded in UTF-16; convert it to UTF-8"),
@@ -107,7 +148,13 @@ impl CsvFile {
         }
         let text = prefix.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&prefix);
         let (record, line_end) = split_first_record(text);
-        let named_columns = parse_header(record, options, columns)?;
+        let named_columns =
+            if record.is_ascii() || options.is_utf8() || matches!(options.header, Header::Skip | Header::None) {
+                parse_header(record, options, columns)?
+            } else {
+                let record = convert_to_utf8(config, &destination.database, record, &options.encoding).await;
+                parse_header(&record.context("line 1")?, options, columns)?
+            };
         let has_header = named_columns.is_some() || options.header == Header::Skip;
         let header = &text[..if has_header { text.len().min(record.len() + line_end.len()) } else { 0 }];
         let columns = named_columns.unwrap_or_else(|| columns.to_vec());
@@ -117,10 +164,12 @@ impl CsvFile {
         Ok((Self { line_end, start_offset, header_line_count, has_several_columns: columns.len() > 1 }, columns))
     }
 
-    /// Passes chunks of about `chunk_bytes` to `send_chunk`. Each has at least one record.
+    /// Passes chunks of about `chunk_bytes` to `send_chunk`. Each has at least one record, and each record
+    /// starts with `row_prefix`.
     pub fn split_file(
         &self,
         path: &Path,
+        row_prefix: &[u8],
         chunk_bytes: usize,
         send_chunk: &mut dyn FnMut(Chunk) -> Result<()>,
     ) -> Result<()> {
@@ -155,8 +204,14 @@ impl CsvFile {
                 line_count += count_bytes(terminator, &text[..length]);
                 let next_buffer = [&first_line, &buffer[first_line.len() + length..]].concat();
                 buffer.truncate(first_line.len() + length);
-                let content = Content::Csv(std::mem::replace(&mut buffer, next_buffer));
-                send_chunk(Chunk { offset, input_bytes: length as u64, content })?;
+                let mut csv = std::mem::replace(&mut buffer, next_buffer);
+                let row_count = iter_records(&csv[first_line.len()..], terminator).count();
+                if !row_prefix.is_empty() {
+                    let records = iter_records(&csv[first_line.len()..], terminator);
+                    let parts = [&first_line[..]].into_iter().chain(records.flat_map(|record| [row_prefix, record]));
+                    csv = Vec::from_iter(parts).concat();
+                }
+                send_chunk(Chunk { offset, row_count, input_bytes: length as u64, content: Content::Csv(csv) })?;
             }
             if is_last {
                 return Ok(());

@@ -12,6 +12,8 @@ use waterline_protocol::analytics::collect_partitions;
 use waterline_types::change::{Change, DescriptionId};
 use waterline_types::{ControlState, Lsn, TableDescriptor, TableId};
 
+use super::settings::OwnerSettings;
+
 /// A task sees only its own rows, and holds no lock until the load commits, so no trigger can run in it.
 const DESCRIPTION_QUERY: &str = "
 WITH root AS (SELECT oid, relowner, relkind FROM pg_class WHERE $ID::oid IN (relfilenode, CASE relkind WHEN 'p' THEN oid END)),
@@ -19,7 +21,14 @@ tree AS (SELECT oid FROM root UNION SELECT relid FROM root, pg_partition_tree(ro
 SELECT json_build_object(
     'name', oid::regclass::text,
     'owner', relowner::regrole::text,
-    'columns', ARRAY(SELECT json_build_object('name', attname, 'is_bytea', attlen = -1 AND attcollation = 0)
+    'owner_name', pg_get_userbyid(relowner),
+    'is_superuser_owned', (SELECT rolsuper FROM pg_roles WHERE pg_roles.oid = relowner),
+    'columns', ARRAY(SELECT json_build_object('name', attname, 'type_name', format_type(atttypid, atttypmod), 'kind', (
+            WITH RECURSIVE types AS (SELECT * FROM pg_type WHERE pg_type.oid = atttypid
+                UNION ALL SELECT base.* FROM pg_type AS base JOIN types ON base.oid = types.typbasetype)
+            SELECT CASE WHEN typcategory IN ('S', 'E') THEN 'text'
+                WHEN typnamespace = 'pg_catalog'::regnamespace THEN typname::text ELSE 'other' END
+            FROM types WHERE typtype <> 'd'))
         FROM pg_attribute WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum),
     'unique_tables', ARRAY(SELECT relfilenode::bigint FROM pg_index
         JOIN pg_class ON pg_class.oid = CASE WHEN indisprimary THEN indrelid ELSE indexrelid END
@@ -30,11 +39,46 @@ SELECT json_build_object(
         UNION SELECT 'the invalid index ' || indexrelid::regclass FROM pg_index WHERE indrelid IN (TABLE tree) AND NOT indisvalid))
 FROM root WHERE relkind IN ('r', 'p')";
 
+/// The base type of a column. The types of one kind take the same Parquet values.
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TypeKind {
+    #[serde(alias = "bool")]
+    Boolean,
+    #[serde(alias = "int2", alias = "int4", alias = "int8", alias = "oid")]
+    Integer,
+    Numeric,
+    #[serde(alias = "float4")]
+    Real,
+    #[serde(alias = "float8")]
+    Double,
+    Money,
+    /// Also an enum.
+    #[serde(alias = "char")]
+    Text,
+    #[serde(alias = "jsonb")]
+    Json,
+    Bytea,
+    Uuid,
+    Date,
+    Time,
+    #[serde(alias = "timetz")]
+    TimeWithZone,
+    #[serde(alias = "timestamptz")]
+    Timestamp,
+    Interval,
+    #[serde(other)]
+    Other,
+}
+
 #[derive(Clone, Deserialize)]
 pub struct TableColumn {
     pub name: String,
-    /// Also true for some types that no binary value is loaded into.
-    pub is_bytea: bool,
+    pub type_name: String,
+    pub kind: TypeKind,
+    /// `None` unless the column has the type `money`, with fractional digits.
+    #[serde(skip)]
+    pub money_decimal_point: Option<char>,
 }
 
 #[derive(Default, Deserialize)]
@@ -42,12 +86,16 @@ pub struct Destination {
     /// These two are quoted for SQL.
     pub name: String,
     pub owner: String,
+    pub owner_name: String,
+    pub is_superuser_owned: bool,
     pub columns: Vec<TableColumn>,
     /// The tables and indexes in which two tasks may have the same key.
     pub unique_tables: BTreeSet<TableId>,
     pub obstacles: Vec<String>,
     #[serde(skip)]
     pub database: String,
+    #[serde(skip)]
+    pub settings: OwnerSettings,
     /// With its partitions and indexes.
     #[serde(skip)]
     pub tables: BTreeSet<TableId>,
@@ -68,7 +116,7 @@ pub fn find_table<'a>(control: &'a ControlState, name: &str) -> Result<(&'a Arc<
     Ok((root, indexes.map(|index| index.id).chain(ids.iter().copied()).collect()))
 }
 
-async fn run_query(config: &ClusterConfig, database: &str, query: &str) -> Result<String> {
+pub(super) async fn run_query(config: &ClusterConfig, database: &str, query: &str) -> Result<String> {
     find_running_node(config).await?.0.run_query(database, query).await?.map_err(anyhow::Error::msg)
 }
 
@@ -93,11 +141,15 @@ impl Destination {
         let (root, tables) = find_table(control, name)?;
         let output = run_query(config, &root.database, &DESCRIPTION_QUERY.replace("$ID", &root.id.to_string())).await?;
         ensure!(!output.is_empty(), "{name:?} is not a table");
-        let description: Self = serde_json::from_str(&output)?;
+        let mut description: Self = serde_json::from_str(&output)?;
         if let Some(obstacle) = description.obstacles.first() {
             bail!("{} has {obstacle}; drop it and create it again after the load, or use COPY", description.name);
         }
-        Ok(Self { database: root.database.clone(), tables, schema_lsn: control.lsn, ..description })
+        let settings = OwnerSettings::fetch_settings(config, &root.database, &description.owner).await?;
+        for column in description.columns.iter_mut().filter(|column| column.kind == TypeKind::Money) {
+            column.money_decimal_point = settings.fetch_money_decimal_point(config, &root.database).await?;
+        }
+        Ok(Self { database: root.database.clone(), settings, tables, schema_lsn: control.lsn, ..description })
     }
 
     pub async fn analyze_table(&self, config: &ClusterConfig) -> Result<()> {

@@ -10,10 +10,16 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use futures::Stream;
 use tokio::sync::mpsc;
+use unicode_normalization::UnicodeNormalization;
+use waterline_protocol::ClusterConfig;
 
-use super::csv::CsvFile;
-use super::destination::TableColumn;
+use super::csv::{CsvFile, append_quoted_field};
+use super::destination::{Destination, TableColumn};
+use super::hive::parse_partition_values;
 use super::parquet::ParquetFile;
+
+/// Changes with the division into tasks and with the conversion of values, so that no load mixes two versions.
+const TASK_FORMAT_VERSION: u32 = 2;
 
 /// An error that a resumed load would meet again.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +57,12 @@ pub struct InputOptions {
     pub task_size: ByteSize,
 }
 
+impl InputOptions {
+    pub fn is_utf8(&self) -> bool {
+        ["utf8", "utf-8", "unicode"].contains(&self.encoding.to_lowercase().as_str())
+    }
+}
+
 fn parse_delimiter(text: &str) -> Result<u8> {
     match text.as_bytes() {
         br"\t" => Ok(b'\t'),
@@ -59,35 +71,42 @@ fn parse_delimiter(text: &str) -> Result<u8> {
     }
 }
 
-/// Prefers an exact match, and then ignores case and surrounding spaces.
+/// Prefers an exact match, and then ignores case, Unicode normalization and surrounding spaces.
 pub fn find_column<'a>(columns: &'a [TableColumn], name: &str) -> Option<&'a TableColumn> {
     let exact_match = columns.iter().find(|column| column.name == name);
-    exact_match.or_else(|| columns.iter().find(|column| column.name.to_lowercase() == name.trim().to_lowercase()))
+    let normalize_name = |name: &str| name.trim().nfc().collect::<String>().to_lowercase();
+    exact_match.or_else(|| {
+        let name = normalize_name(name);
+        columns.iter().find(|column| normalize_name(&column.name) == name)
+    })
 }
 
 pub enum Format {
     Csv(CsvFile),
-    Parquet(ParquetFile),
+    Parquet(Arc<ParquetFile>),
 }
 
 pub struct InputFile {
     pub path: PathBuf,
     pub format: Format,
-    /// In the file's order.
+    /// Those that the file's directories give, and then those of the file, in its order.
     pub columns: Vec<TableColumn>,
+    /// The CSV fields of the former.
+    row_prefix: Vec<u8>,
     size_bytes: u64,
 }
 
 pub enum Content {
     /// Starts with a line that COPY skips.
     Csv(Vec<u8>),
-    /// The number of rows, which the task decodes itself.
-    ParquetRows(usize),
+    /// The task decodes them itself.
+    ParquetRows,
 }
 
 pub struct Chunk {
     /// The lines of a CSV file before the chunk, or the rows of a Parquet file.
     pub offset: usize,
+    pub row_count: usize,
     pub input_bytes: u64,
     pub content: Content,
 }
@@ -101,9 +120,10 @@ pub struct Task {
 impl Task {
     /// Converts the content to CSV if it is not.
     pub async fn read_csv(&mut self) -> Result<&[u8]> {
-        if let (Format::Parquet(parquet), &Content::ParquetRows(row_count)) = (&self.file.format, &self.chunk.content) {
-            let (parquet, file, offset) = (parquet.clone(), self.file.clone(), self.chunk.offset);
-            let conversion = move || parquet.convert_rows(&file.path, &file.columns, offset..offset + row_count);
+        if let (Format::Parquet(parquet), Content::ParquetRows) = (&self.file.format, &self.chunk.content) {
+            let (parquet, file, Chunk { offset, row_count, .. }) = (parquet.clone(), self.file.clone(), &self.chunk);
+            let rows = *offset..offset + row_count;
+            let conversion = move || parquet.convert_rows(&file.path, &file.row_prefix, rows);
             let csv = tokio::task::spawn_blocking(conversion).await?;
             self.chunk.content = Content::Csv(csv.map_err(|error| self.file.describe_error(&error))?);
         }
@@ -127,16 +147,40 @@ impl Task {
 }
 
 impl InputFile {
-    fn open_file(path: &PathBuf, options: &InputOptions, columns: &[TableColumn]) -> Result<Self> {
+    async fn open_file(
+        path: &PathBuf,
+        options: &InputOptions,
+        config: &ClusterConfig,
+        destination: &Destination,
+    ) -> Result<Self> {
         let metadata = std::fs::metadata(path)?;
         ensure!(metadata.is_file(), "it is not a regular file");
         let mut magic = Vec::new();
-        File::open(path)?.take(4).read_to_end(&mut magic)?;
-        let (format, columns) = match &magic[..] {
-            b"PAR1" => ParquetFile::open_file(path, columns).map(|(file, columns)| (Format::Parquet(file), columns))?,
-            _ => CsvFile::open_file(path, options, columns).map(|(file, columns)| (Format::Csv(file), columns))?,
+        File::open(path)?.take(5).read_to_end(&mut magic)?;
+        // In a Parquet file, a Thrift field header follows the magic number.
+        let is_text = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace();
+        let (format, file_columns) = if magic.starts_with(b"PAR1") && !magic.iter().all(is_text) {
+            let (file, columns) = ParquetFile::open_file(path, &destination.columns)?;
+            (Format::Parquet(Arc::new(file)), columns)
+        } else {
+            let (file, columns) = CsvFile::open_file(path, options, config, destination).await?;
+            (Format::Csv(file), columns)
         };
-        Ok(Self { path: path.clone(), format, columns, size_bytes: metadata.len() })
+        let (mut columns, mut row_prefix, is_csv) = (Vec::new(), Vec::new(), matches!(format, Format::Csv(_)));
+        for (column, value) in parse_partition_values(path, &destination.columns, &file_columns)? {
+            match value {
+                Some(value) if is_csv && !value.is_ascii() && !options.is_utf8() => {
+                    bail!("the value {value:?} of its directory is not ASCII; convert the file to UTF-8")
+                }
+                Some(value) => append_quoted_field(&mut row_prefix, &value),
+                None if is_csv => row_prefix.extend_from_slice(options.null.as_bytes()),
+                None => {}
+            }
+            row_prefix.push(if is_csv { options.delimiter } else { b',' });
+            columns.push(column);
+        }
+        columns.extend(file_columns);
+        Ok(Self { path: path.clone(), format, columns, row_prefix, size_bytes: metadata.len() })
     }
 
     fn describe_error(&self, error: &anyhow::Error) -> anyhow::Error {
@@ -151,13 +195,20 @@ pub struct Input {
 }
 
 impl Input {
-    pub fn open_files(paths: &[PathBuf], options: InputOptions, columns: &[TableColumn]) -> Result<Self> {
+    pub async fn open_files(
+        paths: &[PathBuf],
+        options: InputOptions,
+        config: &ClusterConfig,
+        destination: &Destination,
+    ) -> Result<Self> {
         let size_limits = ByteSize::kib(1)..=ByteSize::gib(1);
         ensure!(size_limits.contains(&options.task_size), "--task-size must be between 1KiB and 1GiB");
-        let open_file = |path: &PathBuf| {
-            InputFile::open_file(path, &options, columns).map(Arc::new).with_context(|| path.display().to_string())
-        };
-        Ok(Self { files: paths.iter().map(open_file).collect::<Result<_>>()?, options })
+        let mut files = Vec::new();
+        for path in paths {
+            let file = InputFile::open_file(path, &options, config, destination).await;
+            files.push(Arc::new(file.with_context(|| path.display().to_string())?));
+        }
+        Ok(Self { files, options })
     }
 
     pub fn get_size_bytes(&self) -> u64 {
@@ -166,10 +217,10 @@ impl Input {
 
     /// Covers the options, and the current path, size and modification time of each file.
     pub fn compute_digest(&self) -> Result<u128> {
-        let mut description = format!("{:?} {}", self.options, self.options.task_size.as_u64());
+        let mut description = format!("{TASK_FORMAT_VERSION} {:?} {}", self.options, self.options.task_size.as_u64());
         for file in &self.files {
             let (path, metadata) = (file.path.canonicalize()?, file.path.metadata()?);
-            description += &format!(" {path:?} {} {:?}", metadata.len(), metadata.modified()?);
+            description += &format!(" {path:?} {} {:?} {:?}", metadata.len(), metadata.modified()?, file.row_prefix);
         }
         Ok(xxhash_rust::xxh3::xxh3_128(description.as_bytes()))
     }
@@ -188,9 +239,9 @@ impl Input {
                         .context("the load has ended")
                 };
                 let result = match &file.format {
-                    Format::Csv(csv) => csv.split_file(&file.path, task_bytes, &mut send_chunk),
+                    Format::Csv(csv) => csv.split_file(&file.path, &file.row_prefix, task_bytes, &mut send_chunk),
                     Format::Parquet(parquet) => {
-                        parquet.split_file(file.size_bytes, task_bytes).try_for_each(send_chunk)
+                        parquet.split_file(&file.path, file.size_bytes, task_bytes, &mut send_chunk)
                     }
                 };
                 if let Err(error) = result {

@@ -36,8 +36,8 @@ pub async fn abort_job(client: &Client, job: JobId) -> Result<()> {
 
 pub async fn abort_jobs(client: &Client, control: &ControlState, table_name: &str) -> Result<()> {
     let (_, tables) = find_table(control, table_name)?;
-    let jobs: Vec<_> =
-        control.bulk.jobs.iter().filter(|(_, job)| !job.definition.tables.is_disjoint(&tables)).collect();
+    let loads = control.bulk.jobs.iter().filter(|(_, job)| job.definition.source.is_none());
+    let jobs: Vec<_> = loads.filter(|(_, job)| !job.definition.tables.is_disjoint(&tables)).collect();
     ensure!(!jobs.is_empty(), "{table_name:?} has no interrupted load");
     for (&id, _) in jobs {
         abort_job(client, id).await?;

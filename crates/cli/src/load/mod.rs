@@ -5,10 +5,12 @@
 
 mod csv;
 pub mod destination;
+mod hive;
 mod input;
 pub mod job;
 mod parquet;
 mod progress;
+mod settings;
 mod tasks;
 
 use std::num::NonZeroUsize;
@@ -55,12 +57,13 @@ pub async fn load_files(arguments: LoadArguments) -> Result<()> {
         return job::abort_jobs(&client, &control, &arguments.table).await;
     }
     let destination = Destination::describe_table(&config, &control, &arguments.table).await?;
-    let input = Arc::new(Input::open_files(&arguments.files, arguments.options, &destination.columns)?);
+    let input = Arc::new(Input::open_files(&arguments.files, arguments.options, &config, &destination).await?);
     let job = LoadJob::begin_or_resume(&config, &client, &destination, input.compute_digest()?).await?;
     let runner = TaskRunner { config: &config, job: &job, destination: &destination, input: &input };
     let default_count = TASKS_PER_COMPUTE_NODE * config.iter_nodes(Role::Compute).count();
     let stage_and_commit = async {
-        let task_count = runner.run_unfinished_tasks(arguments.jobs.map_or(default_count, usize::from)).await?;
+        let (task_count, input_row_count) =
+            runner.run_unfinished_tasks(arguments.jobs.map_or(default_count, usize::from)).await?;
         let files = job.wait_for_staged_files().await?;
         if let Some(duplicate) = files.find_duplicate_key(job.id, &destination.unique_tables).await? {
             return Err(runner.explain_duplicate(&duplicate.tasks).await?.into());
@@ -68,7 +71,13 @@ pub async fn load_files(arguments: LoadArguments) -> Result<()> {
         if input.compute_digest()? != job.definition.input_digest {
             return Err(InvalidInput("a file was modified during the load".to_owned()).into());
         }
-        anyhow::Ok((job.count_rows(&files), job.attach_files(task_count).await?))
+        let row_count = job.count_rows(&files);
+        if row_count != input_row_count {
+            return Err(
+                InvalidInput(format!("the files have {input_row_count} rows, and COPY has read {row_count}")).into()
+            );
+        }
+        anyhow::Ok((row_count, job.attach_files(task_count).await?))
     };
     let (row_count, lsn) = match stage_and_commit.await {
         Err(error) if error.is::<InvalidInput>() => {

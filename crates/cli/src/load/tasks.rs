@@ -12,21 +12,21 @@ use super::destination::Destination;
 use super::input::{Format, Input, InvalidInput, Task};
 use super::job::LoadJob;
 use super::progress::Progress;
+use super::settings::quote_literal;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const UNIQUE_VIOLATION: &str = "23505";
 /// A volatile filter makes COPY insert row by row, so that it reports the line of a duplicate and not the end of a batch.
-const ROW_BY_ROW_FILTER: &str = "WHERE pg_catalog.random() >= 0";
+const ROW_BY_ROW_FILTER: &str = "WHERE pg_catalog.random() IS NOT NULL";
+/// A node of an earlier release would accept the setting as a placeholder, and let the owner's functions become a superuser.
+const RESTRICTION_CHECK: &str = "SHOW waterline.restricted_role;";
+const MISSING_RESTRICTION_REPORT: &str = "42704: unrecognized configuration parameter \"waterline.restricted_role\"";
 
 pub struct TaskRunner<'a> {
     pub config: &'a ClusterConfig,
     pub job: &'a LoadJob<'a>,
     pub destination: &'a Destination,
     pub input: &'a Arc<Input>,
-}
-
-fn quote_literal(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
 }
 
 /// `report` is the verbose error of psql.
@@ -45,32 +45,37 @@ fn describe_refusal(task: &Task, report: &str) -> InvalidInput {
 }
 
 impl TaskRunner<'_> {
-    /// Returns the number of all tasks.
-    pub async fn run_unfinished_tasks(&self, concurrency: usize) -> Result<u32> {
+    /// Returns the number of all tasks, and of their rows.
+    pub async fn run_unfinished_tasks(&self, concurrency: usize) -> Result<(u32, u64)> {
         let state = &self.job.fetch_state().await?;
         let run_task = |mut task: Task| async move {
             let is_skipped = state.is_task_finished(task.number);
             if !is_skipped {
                 self.run_task(&mut task).await?;
             }
-            anyhow::Ok((task.chunk.input_bytes, is_skipped))
+            anyhow::Ok((task.chunk.input_bytes, task.chunk.row_count, is_skipped))
         };
         let mut results = self.input.stream_tasks().map_ok(run_task).try_buffer_unordered(concurrency);
-        let (mut progress, mut task_count) = (Progress::new(self.input.get_size_bytes()), 0);
-        while let Some((byte_count, was_skipped)) = results.try_next().await? {
+        let (mut progress, mut task_count, mut total_row_count) = (Progress::new(self.input.get_size_bytes()), 0, 0);
+        while let Some((byte_count, row_count, was_skipped)) = results.try_next().await? {
             progress.record_task(byte_count, was_skipped);
             task_count += 1;
+            total_row_count += row_count as u64;
         }
-        Ok(task_count)
+        Ok((task_count, total_row_count))
     }
 
-    /// The table's expressions run with the privileges of its owner.
+    /// The table's expressions run with the settings and privileges of its owner, in a security-restricted operation.
     fn format_settings(&self, task: &Task) -> String {
         format!(
-            "SET waterline.enable_speculation = off; SET standard_conforming_strings = on; \
-             SET search_path = \"$user\", public; SET waterline.load_job = '{}'; SET waterline.load_task = {}; \
-             SET SESSION AUTHORIZATION {}",
-            self.job.id, task.number, self.destination.owner
+            "{} SET waterline.enable_speculation = off; {} SET waterline.restricted_role = {}; \
+             SET waterline.load_job = '{}'; SET waterline.load_task = {}; SET SESSION AUTHORIZATION {}",
+            if self.destination.is_superuser_owned { "" } else { RESTRICTION_CHECK },
+            self.destination.settings.format_script(),
+            quote_literal(&self.destination.owner_name),
+            self.job.id,
+            task.number,
+            self.destination.owner
         )
     }
 
@@ -83,10 +88,10 @@ impl TaskRunner<'_> {
             Format::Parquet(_) => [",", "", "UTF8"].map(quote_literal),
         };
         format!(
-            "\\copy {} ({}) FROM {} (FORMAT csv, HEADER, DELIMITER {delimiter}, NULL {null}, ENCODING {encoding}) {filter}",
+            "\\copy {} ({}) FROM '{}' (FORMAT csv, HEADER, DELIMITER {delimiter}, NULL {null}, ENCODING {encoding}) {filter}",
             self.destination.name,
             columns.join(", "),
-            quote_literal(path)
+            path.replace('\'', "''")
         )
     }
 
@@ -100,6 +105,9 @@ impl TaskRunner<'_> {
             let failure = match client.run_commands(&self.destination.database, &commands, task.read_csv().await?).await
             {
                 Ok(Ok(_)) => break,
+                Ok(Err(report)) if report.starts_with(MISSING_RESTRICTION_REPORT) => {
+                    Err(anyhow::anyhow!("{} runs an earlier release; upgrade it", node.name))
+                }
                 Ok(Err(report)) => Ok(report),
                 Err(error) => Err(error),
             };

@@ -1,0 +1,8 @@
+# A load ignores page checksums
+
+Found by a model that tested public bug reports of similar systems.
+
+- **Symptom.** A Parquet file with one flipped bit loaded 16,884,766 instead of 107,550.
+- **Cause.** The `parquet` crate verifies a page only with its feature `crc`.
+- **Fix.** Open: the feature is not enabled yet.
+- **Tests.** `test_load_ignores_page_checksums.py`.
