@@ -4,7 +4,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 import psycopg
+import pytest
 from psycopg.conninfo import make_conninfo
+from psycopg.pq import ExecStatus
 
 from harness.polling import wait_until
 
@@ -14,7 +16,7 @@ BACKLOG_ROW_COUNT = 30_000
 
 
 @contextmanager
-def start_stalled_consumer(url: str, row_count: int) -> Iterator[None]:
+def start_stalled_consumer(url: str, row_count: int, command: bytes = START_COMMAND) -> Iterator[None]:
     """Starts a stream that is never read, as by a paused consumer, with a backlog of `row_count` rows of 1 kB."""
     with psycopg.connect(url, autocommit=True) as writer:
         writer.execute("CREATE TABLE orders (id int PRIMARY KEY, body text); CREATE PUBLICATION shop FOR ALL TABLES")
@@ -22,7 +24,7 @@ def start_stalled_consumer(url: str, row_count: int) -> Iterator[None]:
         writer.execute(f"INSERT INTO orders SELECT id, repeat('x', 1000) FROM generate_series(1, {row_count}) id")
         consumer = psycopg.connect(url, autocommit=True, replication="database")
         try:
-            assert consumer.pgconn.exec_(START_COMMAND).status == psycopg.pq.ExecStatus.COPY_BOTH
+            assert consumer.pgconn.exec_(command).status in (ExecStatus.COPY_BOTH, ExecStatus.COPY_OUT)
             query = "SELECT FROM pg_stat_activity WHERE wait_event IN ('ClientWrite', 'WalSenderWriteData')"
             wait_until(lambda: writer.execute(query).rowcount, "the sender to wait for its client", 120)
             yield
@@ -30,9 +32,9 @@ def start_stalled_consumer(url: str, row_count: int) -> Iterator[None]:
             consumer.close()
 
 
-def check_drop_database(consumer_url: str, administrator_url: str, row_count: int) -> None:
+def check_drop_database(consumer_url: str, administrator_url: str, command: bytes) -> None:
     with (
-        start_stalled_consumer(consumer_url, row_count),
+        start_stalled_consumer(consumer_url, BACKLOG_ROW_COUNT, command),
         psycopg.connect(consumer_url, autocommit=True) as bystander,
         psycopg.connect(administrator_url, autocommit=True) as administrator,
     ):
@@ -46,9 +48,10 @@ def check_drop_database(consumer_url: str, administrator_url: str, row_count: in
         assert later_start_time == start_time, "PostgreSQL has restarted and closed an unrelated session"
 
 
-def test_drop_database_beside_stalled_consumer(start_cluster) -> None:
+@pytest.mark.parametrize("command", [START_COMMAND, b"COPY orders TO STDOUT"], ids=["stream", "first_copy"])
+def test_drop_database_beside_stalled_consumer(start_cluster, command: bytes) -> None:
     cluster = start_cluster(computes=2)
-    check_drop_database(cluster.get_postgres_url(1), cluster.get_postgres_url(0), BACKLOG_ROW_COUNT)
+    check_drop_database(cluster.get_postgres_url(1), cluster.get_postgres_url(0), command)
 
 
 def test_stalled_consumer_times_out(cluster) -> None:

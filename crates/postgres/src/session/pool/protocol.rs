@@ -8,7 +8,7 @@ use std::ffi::{c_char, c_int, c_void};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pgrx::pg_guard;
+use pgrx::{pg_guard, pg_sys};
 
 use super::output::ERROR_RESPONSE;
 use super::refusal;
@@ -18,6 +18,10 @@ use crate::pg::local::BackendLocal;
 pub const READY_FOR_QUERY: u8 = b'Z';
 /// The length of a Sync message.
 pub const SYNC_BYTES: usize = 5;
+/// The initial size of PostgreSQL's send buffer.
+const MAX_UNFLUSHED_BYTES: usize = 8 << 10;
+/// The send buffer never shrinks, so a larger message is sent in blocking writes.
+const MAX_BUFFERED_MESSAGE_BYTES: usize = 64 << 20;
 
 /// `PQcommMethods` in `libpq/libpq.h`.
 #[repr(C)]
@@ -25,9 +29,11 @@ pub const SYNC_BYTES: usize = 5;
 struct ProtocolMethods {
     reset: usize,
     flush: unsafe extern "C-unwind" fn() -> c_int,
-    nonblocking_flush_methods: [usize; 2],
+    flush_if_writable: unsafe extern "C-unwind" fn() -> c_int,
+    is_send_pending: unsafe extern "C-unwind" fn() -> bool,
     put_message: unsafe extern "C-unwind" fn(c_char, *const c_char, usize) -> c_int,
-    put_message_without_blocking: usize,
+    /// Enlarges the send buffer, and calls the installed `put_message`.
+    put_message_without_blocking: unsafe extern "C-unwind" fn(c_char, *const c_char, usize),
 }
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
@@ -44,6 +50,8 @@ unsafe extern "C" {
 static NEXT_AUTHENTICATION_HOOK: BackendLocal<Cell<AuthenticationHook>> = BackendLocal::new(Cell::new(None));
 static SOCKET_METHODS: BackendLocal<Cell<*const ProtocolMethods>> = BackendLocal::new(Cell::new(std::ptr::null()));
 static METHODS: BackendLocal<Cell<Option<ProtocolMethods>>> = BackendLocal::new(Cell::new(None));
+static IS_BUFFERING_MESSAGE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static UNFLUSHED_BYTES: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
 /// The port points into it.
 static INPUT: BackendLocal<RefCell<Bytes>> = BackendLocal::new(RefCell::new(Bytes::new()));
 
@@ -98,7 +106,12 @@ unsafe extern "C-unwind" fn put_login_message(message_type: c_char, body: *const
             set_methods(ProtocolMethods { flush: flush_login, ..*socket_methods })
         }
         READY_FOR_QUERY if crate::ddl::is_peer_session() => PqCommMethods = socket_methods,
-        READY_FOR_QUERY => set_methods(ProtocolMethods { put_message: put_dedicated_message, ..*socket_methods }),
+        READY_FOR_QUERY => set_methods(ProtocolMethods {
+            put_message: put_dedicated_message,
+            put_message_without_blocking: buffer_dedicated_message,
+            flush: flush_dedicated_messages,
+            ..*socket_methods
+        }),
         _ => {}
     }
     call_guarded!(((*socket_methods).put_message)(message_type, body, length))
@@ -106,6 +119,10 @@ unsafe extern "C-unwind" fn put_login_message(message_type: c_char, body: *const
 
 #[pg_guard]
 unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *const c_char, length: usize) -> c_int {
+    let put_blocking = || call_guarded!(((*SOCKET_METHODS.get()).put_message)(message_type, body, length));
+    if IS_BUFFERING_MESSAGE.take() {
+        return put_blocking();
+    }
     match message_type as u8 {
         ERROR_RESPONSE => refusal::observe_error(std::slice::from_raw_parts(body.cast(), length)),
         READY_FOR_QUERY => {
@@ -115,7 +132,37 @@ unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *c
         }
         _ => {}
     }
-    call_guarded!(((*SOCKET_METHODS.get()).put_message)(message_type, body, length))
+    if length > MAX_BUFFERED_MESSAGE_BYTES || is_in_quit_handler() {
+        return put_blocking();
+    }
+    buffer_dedicated_message(message_type, body, length);
+    UNFLUSHED_BYTES.set(UNFLUSHED_BYTES.get() + 1 + size_of::<u32>() + length);
+    if UNFLUSHED_BYTES.get() >= MAX_UNFLUSHED_BYTES { flush_dedicated_messages() } else { 0 }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn buffer_dedicated_message(message_type: c_char, body: *const c_char, length: usize) {
+    IS_BUFFERING_MESSAGE.set(true);
+    call_guarded!(((*SOCKET_METHODS.get()).put_message_without_blocking)(message_type, body, length));
+}
+
+/// PostgreSQL's blocking write absorbs no signal barrier, so a client that does not read would stall DROP DATABASE.
+#[pg_guard]
+unsafe extern "C-unwind" fn flush_dedicated_messages() -> c_int {
+    let methods = *SOCKET_METHODS.get();
+    UNFLUSHED_BYTES.set(0);
+    // That write handles a termination, and nothing may be absorbed while interrupts are held.
+    while pg_sys::InterruptHoldoffCount == 0 && !is_in_quit_handler() && !crate::transaction::is_terminating() {
+        let status = call_guarded!((methods.flush_if_writable)());
+        if status != 0 || !call_guarded!((methods.is_send_pending)()) {
+            return status;
+        }
+        let events = (pg_sys::WL_LATCH_SET | pg_sys::WL_SOCKET_WRITEABLE | pg_sys::WL_EXIT_ON_PM_DEATH) as c_int;
+        let wait_event = pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_WRITE;
+        pg_sys::WaitLatchOrSocket(pg_sys::MyLatch, events, waterline_get_port_socket(), -1, wait_event);
+        pg_sys::ResetLatch(pg_sys::MyLatch);
+    }
+    call_guarded!((methods.flush)())
 }
 
 #[pg_guard]
