@@ -30,6 +30,8 @@ struct Candidate {
 pub(super) struct Retention {
     budget: DiskBudget,
     pub truncated_lsn: Lsn,
+    /// The last truncation that the log's size has forced. Every member makes one near this position.
+    pub overflow_lsn: Lsn,
     /// Makes the log as short as it can be.
     pub is_disk_full: bool,
     base_offset: u64,
@@ -39,7 +41,15 @@ pub(super) struct Retention {
 
 impl Retention {
     pub fn new(budget: DiskBudget, truncated_lsn: Lsn) -> Self {
-        Self { budget, truncated_lsn, is_disk_full: false, base_offset: 0, end_offset: 0, candidates: VecDeque::new() }
+        Self {
+            budget,
+            truncated_lsn,
+            overflow_lsn: Lsn::ZERO,
+            is_disk_full: false,
+            base_offset: 0,
+            end_offset: 0,
+            candidates: VecDeque::new(),
+        }
     }
 
     pub fn add_entry(&mut self, byte_count: u64) {
@@ -68,7 +78,8 @@ impl Retention {
     pub fn advance_base(&mut self, restart_lsn: Lsn, reader_lsn: Lsn) -> Option<Checkpoint> {
         let mut base = None;
         loop {
-            let needs_space = self.is_disk_full || self.get_log_bytes() > self.budget.get_max_reader_bytes();
+            let is_overflowing = self.get_log_bytes() > self.budget.get_max_reader_bytes();
+            let needs_space = self.is_disk_full || is_overflowing;
             let can_truncate = |candidate: &mut Candidate| {
                 let is_optional = candidate.lsn <= reader_lsn
                     && (candidate.is_expired || self.end_offset - candidate.offset >= self.budget.get_min_log_bytes());
@@ -76,6 +87,9 @@ impl Retention {
             };
             let Some(candidate) = self.candidates.pop_front_if(can_truncate) else { return base };
             (self.base_offset, self.truncated_lsn) = (candidate.offset, candidate.lsn);
+            if is_overflowing {
+                self.overflow_lsn = candidate.lsn;
+            }
             base = Some(candidate.checkpoint);
         }
     }

@@ -13,7 +13,7 @@ use waterline_protocol::ClusterConfig;
 use waterline_protocol::log::{LogRequest, Replicate};
 use waterline_protocol::log_client::ConnectionTimeout;
 use waterline_protocol::transport::{Peer, Transport};
-use waterline_types::NodeName;
+use waterline_types::{Lsn, NodeName};
 
 use super::Event;
 use super::cluster_filter::AppliedHistory;
@@ -73,11 +73,12 @@ pub(super) struct Peers {
     events: UnboundedSender<Event>,
     links: BTreeMap<NodeName, Link>,
     probes: BTreeMap<NodeName, (Instant, JoinHandle<()>)>,
+    truncation_query: Option<JoinHandle<()>>,
 }
 
 impl Peers {
     pub fn new(config: Arc<ClusterConfig>, transport: Transport, events: UnboundedSender<Event>) -> Self {
-        Self { config, transport, events, links: BTreeMap::new(), probes: BTreeMap::new() }
+        Self { config, transport, events, links: BTreeMap::new(), probes: BTreeMap::new(), truncation_query: None }
     }
 
     pub fn get_version_refusal(&self) -> Option<String> {
@@ -103,6 +104,25 @@ impl Peers {
         if let Err(error) = peer.send_shared(&request, &request.payloads) {
             tracing::debug!(%to, %error, "dropped a message");
         }
+    }
+
+    /// Reports the lowest `truncated_lsn` of `names`. A node that does not answer may have every record.
+    pub fn query_truncation(&mut self, names: &[NodeName]) {
+        if self.truncation_query.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        let peers: Option<Vec<_>> = names.iter().map(|name| Some(self.links.get(name)?.control_peer.clone())).collect();
+        let (Some(peers), events) = (peers, self.events.clone()) else { return };
+        self.truncation_query = Some(tokio::spawn(async move {
+            let mut min_lsn = Lsn::MAX;
+            for peer in peers {
+                let status = ConnectionTimeout::default().request_status(&peer).await;
+                min_lsn = min_lsn.min(status.map_or(Lsn::ZERO, |status| status.truncated_lsn));
+            }
+            // The receiver is gone only while the node restarts.
+            let _ = events.send(Event::PeersTruncated(min_lsn));
+            tokio::time::sleep(PING_INTERVAL).await;
+        }));
     }
 
     /// Reports `name` as dead if its port refuses or closes a connection. A slow or paused process does neither.
