@@ -105,6 +105,29 @@ def test_unnamed_index_of_pandas_is_ignored(load_cluster, tmp_path):
     assert load_cluster.query("TABLE frames ORDER BY id") == [(1,), (3,), (None,)]
 
 
+def test_period_of_pandas_is_not_loaded_as_its_ordinal(load_cluster, tmp_path):
+    pandas.DataFrame({"month": pandas.period_range("2024-01", periods=2, freq="M")}).to_parquet(
+        tmp_path / "rows.parquet"
+    )
+    load_cluster.query("CREATE TABLE periods (month text)")
+    with pytest.raises(CommandError, match=r'column "month": it has the unknown extension type "pandas\.period"'):
+        load_cluster.run_command("load", "periods", tmp_path / "rows.parquet")
+
+
+def test_julian_date_of_spark_is_refused(load_cluster, tmp_path):
+    def load_days(metadata: dict[str, str]) -> None:
+        rows = pyarrow.table({"day": [datetime.date(1600, 1, 1), datetime.date(1500, 1, 1)]}, metadata=metadata)
+        pyarrow.parquet.write_table(rows, tmp_path / "rows.parquet")
+        load_cluster.run_command("load", "spark_days", tmp_path / "rows.parquet")
+
+    load_cluster.query("CREATE TABLE spark_days (day date)")
+    for metadata in ({"org.apache.spark.version": "2.4.8"}, {"org.apache.spark.legacyDateTime": ""}):
+        with pytest.raises(CommandError, match=r"row 2, column day: .* Julian calendar"):
+            load_days(metadata)
+    load_days({"org.apache.spark.version": "3.5.0"})
+    assert load_cluster.query("SELECT min(day)::text FROM spark_days") == [("1500-01-01",)]
+
+
 @pytest.mark.parametrize("file_format", ["csv", "parquet"])
 def test_hive_directories_give_the_columns_that_a_file_lacks(load_cluster, tmp_path, file_format):
     rows, table = [(1, "a\nb", 2024, 'São "P"/=,'), (2, None, 2024, None), (3, "c", None, "x")], f"hive_{file_format}"

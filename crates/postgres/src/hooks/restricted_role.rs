@@ -28,7 +28,7 @@ static NEXT_HOOKS: BackendLocal<Cell<Option<NextHooks>>> = BackendLocal::new(Cel
 pub unsafe fn define_settings() {
     GucRegistry::define_string_guc_with_hooks(
         c"waterline.restricted_role",
-        c"The role as which `waterline migrate` reads and writes a table.",
+        c"The role as which `waterline load` and `waterline migrate` read and write a table.",
         c"Statements run as it in a security-restricted operation. Empty means the current user.",
         &ROLE_NAME,
         GucContext::Suset,

@@ -18,7 +18,7 @@ use parquet::basic::Type;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 
 use self::cursor::{PhysicalValue, open_cursor};
-use self::value::Annotation;
+use self::value::{Annotation, has_julian_dates};
 use super::csv::append_quoted_field;
 use super::destination::TableColumn;
 use super::input::{Chunk, Content, find_column};
@@ -31,6 +31,7 @@ const PANDAS_INDEX_NAME: &str = "__index_level_0__";
 struct FileColumn {
     index: usize,
     annotation: Annotation,
+    has_julian_dates: bool,
     table_column: TableColumn,
 }
 
@@ -71,11 +72,14 @@ fn match_columns(file: &FileMetaData, table_columns: &[TableColumn]) -> Result<V
     for (index, field) in schema.root_schema().get_fields().iter().enumerate() {
         let name = field.name();
         ensure!(field.is_primitive() && schema.column(index).max_rep_level() == 0, "column {name:?} has a nested type");
-        let arrow_type = arrow_schema.as_ref().map(|schema| schema.field(index).data_type());
-        let annotation = Annotation::from_column(&schema.column(index), arrow_type, file);
+        let arrow_field = arrow_schema.as_ref().map(|schema| schema.field(index));
+        let annotation = Annotation::from_column(&schema.column(index), arrow_field, file);
         let annotation = annotation.with_context(|| format!("column {name:?}"))?;
+        let has_julian_dates = has_julian_dates(&schema.column(index), file);
         match find_column(table_columns, name) {
-            Some(column) => columns.push(FileColumn { index, annotation, table_column: column.clone() }),
+            Some(column) => {
+                columns.push(FileColumn { index, annotation, has_julian_dates, table_column: column.clone() })
+            }
             None => ensure!(
                 name == PANDAS_INDEX_NAME && field.get_physical_type() == Type::INT64 && annotation == Annotation::None,
                 "{name:?} is not a column of the table"
@@ -174,13 +178,18 @@ impl ParquetFile {
         let (columns, mut csv, mut text) = (Vec::from_iter(&self.columns), b"-\n".to_vec(), String::new());
         catch_panic(|| {
             self.visit_values(path, &columns, rows, &mut |index, value| {
-                let FileColumn { annotation, table_column, .. } = columns[index];
+                let FileColumn { annotation, has_julian_dates, table_column, .. } = columns[index];
                 if index == 0 {
                     csv.extend_from_slice(row_prefix);
                 }
                 if let Some(value) = value {
+                    let value = annotation.decode_value(value)?;
+                    ensure!(
+                        !(*has_julian_dates && value.is_before_gregorian_calendar()),
+                        "Spark has written the value in the Julian calendar; rewrite the file with the rebase mode CORRECTED"
+                    );
                     text.clear();
-                    conversion::append_text(&mut text, annotation.decode_value(value)?, table_column)?;
+                    conversion::append_text(&mut text, value, table_column)?;
                     append_quoted_field(&mut csv, &text);
                 }
                 csv.push(if index + 1 == columns.len() { b'\n' } else { b',' });

@@ -1,7 +1,7 @@
 //! Gives a physical Parquet value the meaning that its column's annotation defines, without loss.
 
 use anyhow::{Result, bail, ensure};
-use arrow::datatypes::{self, ArrowPrimitiveType, DataType, Float16Type, i256};
+use arrow::datatypes::{self, ArrowPrimitiveType, DataType, Field, Float16Type, i256};
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type};
 use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::ColumnDescriptor;
@@ -12,6 +12,8 @@ pub const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 pub const NANOSECONDS_PER_DAY: i128 = 86_400 * NANOSECONDS_PER_SECOND;
 const NANOSECONDS_PER_MILLISECOND: i128 = 1_000_000;
 const UNIX_EPOCH_JULIAN_DAY: i128 = 2_440_588;
+/// 1582-10-16, which is a Gregorian date in every time zone.
+const FIRST_GREGORIAN_DAY: i128 = -141_426;
 
 /// Dates and timestamps count from 1970.
 #[derive(Clone, Copy)]
@@ -47,6 +49,26 @@ pub enum Value<'a> {
         days: i64,
         nanoseconds: i128,
     },
+}
+
+impl Value<'_> {
+    pub fn is_before_gregorian_calendar(self) -> bool {
+        matches!(self, Self::Date { nanoseconds } | Self::Timestamp { nanoseconds, .. }
+            if nanoseconds < FIRST_GREGORIAN_DAY * NANOSECONDS_PER_DAY)
+    }
+}
+
+/// Returns whether Spark has written `column` in its legacy calendar, which is the Julian one before 1582.
+pub fn has_julian_dates(column: &ColumnDescriptor, file: &FileMetaData) -> bool {
+    let (legacy_key, legacy_versions) = match column.physical_type() {
+        Type::INT96 => ("org.apache.spark.legacyINT96", &["2.", "3.0."][..]),
+        _ => ("org.apache.spark.legacyDateTime", &["2."][..]),
+    };
+    let is_legacy_version = |version: &String| legacy_versions.iter().any(|prefix| version.starts_with(prefix));
+    file.key_value_metadata().into_iter().flatten().any(|entry| {
+        entry.key == legacy_key
+            || entry.key == "org.apache.spark.version" && entry.value.as_ref().is_some_and(is_legacy_version)
+    })
 }
 
 /// `unit` is in nanoseconds.
@@ -99,10 +121,15 @@ impl Annotation {
         }
     }
 
-    /// `arrow_type` is from the schema that the file embeds, if it has one.
-    pub fn from_column(column: &ColumnDescriptor, arrow_type: Option<&DataType>, file: &FileMetaData) -> Result<Self> {
+    /// `arrow_field` is from the schema that the file embeds, if it has one.
+    pub fn from_column(column: &ColumnDescriptor, arrow_field: Option<&Field>, file: &FileMetaData) -> Result<Self> {
         use ConvertedType::*;
-        let arrow_annotation = arrow_type.map_or(Self::None, Self::from_arrow_type);
+        let arrow_annotation = arrow_field.map_or(Self::None, |field| Self::from_arrow_type(field.data_type()));
+        // Such an integer is a code, like the number of a month in `pandas.period`.
+        let integer_field = arrow_field.filter(|field| field.data_type().is_integer());
+        if let Some(name) = integer_field.and_then(Field::extension_type_name).filter(|&name| name != "arrow.bool8") {
+            bail!("it has the unknown extension type {name:?}");
+        }
         // DuckDB writes infinity as the largest integer. In nanoseconds, other writers mean a time in 2262 by that.
         let is_duckdb = file.created_by().is_some_and(|writer| writer.starts_with("DuckDB"));
         let create_timestamp = |unit, is_utc| Self::Timestamp { unit, is_utc, has_infinity: unit > 1 || is_duckdb };
@@ -125,7 +152,7 @@ impl Annotation {
             (_, TIME_MICROS) => Self::Time { unit: 1000, is_utc: true },
             (_, DATE) => Self::Date { unit: NANOSECONDS_PER_DAY },
             // The format defines unsigned fields, and Arrow's writer stores signed ones.
-            (_, INTERVAL) => Self::Interval { is_signed: arrow_type.is_some() },
+            (_, INTERVAL) => Self::Interval { is_signed: arrow_field.is_some() },
             (_, DECIMAL) => Self::Decimal { scale: column.type_scale().try_into()? },
             (_, UINT_8 | UINT_16 | UINT_32 | UINT_64) => Self::Unsigned,
             (_, UTF8 | ENUM | JSON) => Self::String,
