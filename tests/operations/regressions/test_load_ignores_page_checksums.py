@@ -10,7 +10,6 @@ import pytest
 from harness import Cluster
 from harness.cluster import CommandError
 
-XFAIL_REASON = "lost data: `waterline load` does not verify the page checksums of a Parquet file."
 ROW_COUNT = 1000
 TOTALS = [1_000_000_007 * number % 99_991 + 100_000 for number in range(ROW_COUNT)]
 
@@ -32,7 +31,6 @@ def flip_bit(path: Path) -> None:
     path.write_bytes(content)
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=True)
 def test_damaged_page_is_refused(load_cluster, tmp_path):
     path = tmp_path / "orders.parquet"
     write_orders(path)
@@ -44,6 +42,7 @@ def test_damaged_page_is_refused(load_cluster, tmp_path):
         load_cluster.run_command("load", "orders", path)
     except CommandError as error:
         assert path.name in str(error)
+        assert "column total_cents: Parquet error: Page CRC checksum mismatch" in str(error)
     assert load_cluster.query("SELECT total_cents FROM orders WHERE id = 500") == [], f"the file had {TOTALS[500]}"
 
 
