@@ -110,6 +110,7 @@ def test_batches_behind_a_refused_one_do_not_run(shared_cluster: Cluster, client
         client.socket.sendall(b"".join(batches))
         assert summarize_reply(client.read_until()) == ["40001", "I"]
     assert [summarize_reply(client.read_until()) for _ in batches[1:]] == [["40001", "I"]] * 100
+    assert run_batch(client, batches[0]) == ["b", "SELECT 1", "I"]
     assert run_batch(client, build_query("SELECT 1")) == ["1", "SELECT 1", "I"]
 
 

@@ -14,6 +14,10 @@ def build_call(sql: str) -> bytes:
     return build_parse("", sql) + build_bind("") + build_execute()
 
 
+def read_commit_reply(client: WireClient, batch: bytes) -> list[tuple[bytes, bytes]]:
+    return client.read_until() if build_query("COMMIT") in batch else []
+
+
 def list_writers(cluster: Cluster, batch: bytes, is_in_stream: bool = False) -> list[tuple[str]]:
     """Pipelines an INSERT behind `batch` during an outage of the log, and returns the roles of the committed rows."""
     cluster.query("CREATE ROLE tenant; CREATE TABLE writers (name text); GRANT ALL ON writers TO tenant")
@@ -32,10 +36,13 @@ def list_writers(cluster: Cluster, batch: bytes, is_in_stream: bool = False) -> 
         finally:
             cluster.resume_node(*paused_nodes)
         # The first batch, any that `batch` has after it, and the INSERT.
-        for _ in range(2 + batch.count(build_query("COMMIT"))):
-            client.read_until()
+        client.read_until()
+        read_commit_reply(client, batch)
+        client.read_until()
         client.exchange_messages(build_query("ROLLBACK"))
-        # The refusal has ended.
+        # The refusal has ended, and the session continues once it has repeated the change.
+        while b"E" in dict(client.exchange_messages(batch) + read_commit_reply(client, batch)):
+            client.exchange_messages(build_query("ROLLBACK"))
         assert b"D" in dict(client.exchange_messages(build_query("SET statement_timeout = 0; SELECT 1")))
     return cluster.query("TABLE writers")
 

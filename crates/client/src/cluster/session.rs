@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use waterline_protocol::LogClient;
-use waterline_protocol::log::{HEARTBEAT_INTERVAL, ReadPosition, SessionHeartbeat};
+use waterline_protocol::log::{GetControlState, HEARTBEAT_INTERVAL, ReadPosition, SessionHeartbeat};
 use waterline_protocol::log_client::BackupHeartbeat;
-use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId};
+use waterline_types::process_name::get_node_name;
+use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId, error};
 
 use super::{LockRegistry, Router};
 
@@ -221,11 +222,24 @@ impl Session {
                 if self.get_id() != heartbeat.0 {
                     return Ok(());
                 }
+                self.check_is_not_replaced().await?;
                 tracing::warn!(%error, "opening a new session");
                 self.register().await
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Fails while a later process of the same compute node and address has a session. DDL reaches only one process of a name.
+    async fn check_is_not_replaced(&self) -> Result<()> {
+        if get_node_name(&self.name) == self.name {
+            return Ok(());
+        }
+        let sessions = self.log.call_leader(&GetControlState).await?.sessions;
+        if sessions.range(self.get_id()..).any(|(_, session)| session.client_name == self.name) {
+            return Err(error!(Unavailable, "a later process runs as {}; stop one of the two", self.name));
+        }
+        Ok(())
     }
 
     pub async fn send_heartbeats(self: Arc<Self>, router: Arc<Router>) {

@@ -41,9 +41,14 @@ pub struct StartedBackend {
 
 impl Frontend {
     /// Starts a backend for any client with `startup`. The error is an ErrorResponse message.
-    /// Only with `is_login` does PostgreSQL check that the role may connect, and fire login event triggers.
-    pub async fn start_backend(&self, startup: &Startup, is_login: bool) -> Result<StartedBackend, Bytes> {
-        let result = self.start_backend_as(&startup.user, startup, is_login, None).await;
+    /// Only for a `login_client` does PostgreSQL check that the role may connect, and fire login event triggers.
+    pub async fn start_backend(
+        &self,
+        startup: &Startup,
+        login_client: Option<ClientIdentity>,
+    ) -> Result<StartedBackend, Bytes> {
+        let is_login = login_client.is_some();
+        let result = self.start_backend_as(&startup.user, startup, is_login, login_client).await;
         let is_unknown_role =
             |error: &Bytes| wire::get_error_field(&error[wire::HEADER_BYTES..], b'C') == Some(b"28000");
         if is_login || !result.as_ref().is_err_and(is_unknown_role) {

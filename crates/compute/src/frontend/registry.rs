@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 use tokio::sync::Notify;
-use waterline_ipc::sessions::{Database, DatabaseCounters, FIRST_SESSION_NUMBER, LoginSettings, Role};
+use waterline_ipc::sessions::{Database, DatabaseCounters, LoginSettings, Role};
 
 use super::handshake::to_log_text;
 use super::startup::PEER_ROLE;
@@ -28,6 +29,7 @@ pub struct Registry {
 #[derive(Default)]
 struct State {
     is_draining: bool,
+    number_range: Range<i32>,
     last_number: i32,
     /// See `list_sessions_for_ddl`.
     login_generation: u64,
@@ -51,10 +53,20 @@ impl Registry {
     }
 
     pub(super) fn new(max_session_count: usize) -> Self {
+        Self {
+            max_session_count,
+            state: Mutex::default(),
+            session_ended: Notify::new(),
+            notification_hub: OnceLock::new(),
+        }
+    }
+
+    /// Must run before the first login.
+    pub fn set_number_range(&self, range: Range<i32>) {
+        let mut state = self.state.lock();
         // A number that a client noted before a restart is unlikely to name another session after it.
-        let last_number = rand::random_range(FIRST_SESSION_NUMBER..9 * FIRST_SESSION_NUMBER);
-        let state = Mutex::new(State { last_number, ..State::default() });
-        Self { max_session_count, state, session_ended: Notify::new(), notification_hub: OnceLock::new() }
+        state.last_number = rand::random_range(range.clone());
+        state.number_range = range;
     }
 
     pub(super) fn refuse_new_sessions(&self) {
@@ -169,8 +181,9 @@ impl State {
     }
 
     fn allocate_number(&mut self) -> i32 {
+        let Range { start, end } = self.number_range;
         loop {
-            self.last_number = self.last_number.checked_add(1).unwrap_or(FIRST_SESSION_NUMBER);
+            self.last_number = if self.last_number + 1 < end { self.last_number + 1 } else { start };
             if !self.sessions.contains_key(&self.last_number) {
                 return self.last_number;
             }

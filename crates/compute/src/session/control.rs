@@ -135,6 +135,18 @@ pub fn iter_commands(text: &[u8]) -> impl Iterator<Item = Command> {
     })
 }
 
+/// Returns whether `text` has a SET, RESET or DISCARD that outlasts its transaction. A literal may be taken for one.
+pub fn has_session_set(text: &[u8]) -> bool {
+    let is_session_set = |statement| {
+        let mut lexer = Lexer(statement);
+        let is_local = |scope| { lexer }.accept_tokens(&["set", scope]);
+        !["local", "transaction", "constraints"].into_iter().any(is_local)
+            && ["set", "reset", "discard"].into_iter().any(|keyword| lexer.accept_tokens(&[keyword]))
+    };
+    // A leading comment may contain a semicolon.
+    std::iter::once(text).chain(text.split(|&byte| byte == b';').skip(1)).any(is_session_set)
+}
+
 #[cfg(test)]
 mod tests {
     use super::Command::*;

@@ -12,6 +12,7 @@ use waterline_ipc::dispatch::{BatchKind, INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, RE
 
 use super::batch::{Batch, get_message_length};
 use super::control::{Command, iter_commands};
+use super::signals::build_cancellation;
 use super::{End, PooledSession, READY_FOR_QUERY};
 use crate::frontend::EndCause;
 use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, parse_client_message};
@@ -82,6 +83,10 @@ impl PooledSession {
             self.begin_deferred_block(TransactionModes::default());
         }
         self.refusal.get_or_insert_default().record_input(batch.input.len());
+        // A cancel request can fail a SET in PostgreSQL too.
+        if *error != *build_cancellation() {
+            self.record_refused_settings(batch);
+        }
         let mut output = self.fail_first_message(batch, error);
         if let Some(Refusal { held_output, .. }) = self.refusal.as_mut().filter(|_| batch.kind == BatchKind::Streamed) {
             held_output.extend(output.split_to(output.len() - READY_FOR_QUERY.len()));

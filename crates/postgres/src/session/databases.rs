@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pgrx::pg_guard;
@@ -17,6 +18,7 @@ use crate::ddl::wait_for_latch;
 use crate::pg::error::Report;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::{get_form, to_string};
 
 /// Longer than the idle timeout of another node's session, and shorter than that node's timeout for a response.
@@ -79,15 +81,28 @@ unsafe extern "C-unwind" fn observe_object_access(
 /// Frees `database`, which must be locked, for its drop.
 pub unsafe fn close_sessions(database: Oid, is_forced: bool) {
     if is_forced {
-        let sessions = list_other_sessions(database);
-        sessions.iter().for_each(|session| check_signal_privilege(session.role_oid, &TERMINATE_ERROR_TEXT));
-        for session in sessions {
+        for session in check_termination_privilege(database, pg_sys::GetUserId()) {
             gateway::send_request(SessionRequest::Terminate(session.identity.session_number));
         }
     } else {
         check_is_unused(database, "database");
     }
     terminate_idle_backends(database);
+}
+
+/// Returns this node's other sessions in `database`, or fails if `role` may not terminate one of them.
+pub unsafe fn check_termination_privilege(database: Oid, role: Oid) -> Vec<SessionInfo> {
+    let deadline = Instant::now() + SESSION_EXIT_TIMEOUT;
+    let is_peer = |session: &SessionInfo| session.role_oid == get_state().peer_role_oid.load(Ordering::SeqCst);
+    loop {
+        let sessions = list_other_sessions(database);
+        // Another node's DDL leaves a superuser's session behind, until its idle timeout.
+        if pg_sys::superuser_arg(role) || !sessions.iter().any(is_peer) || Instant::now() > deadline {
+            sessions.iter().for_each(|session| check_signal_privilege(role, session.role_oid, &TERMINATE_ERROR_TEXT));
+            return sessions;
+        }
+        wait_for_latch(POLL_INTERVAL);
+    }
 }
 
 pub unsafe fn is_owner(database: Oid) -> bool {

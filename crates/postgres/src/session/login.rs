@@ -146,6 +146,10 @@ unsafe extern "C-unwind" fn finish_startup(event: pg_sys::XactEvent::Type, argum
         pg_sys::CatalogCacheFlushCatalog(pg_sys::AuthIdRelationId);
         pg_sys::CatalogCacheFlushCatalog(pg_sys::DatabaseRelationId);
     }
+    // Login event triggers pin the session. Without them, the backend joins its pool as an idle one.
+    if crate::pg::settings::is_pooled() && !pg_sys::MyDatabaseHasLoginEventTriggers {
+        super::set_client(None);
+    }
     let role_oid = pg_sys::GetAuthenticatedUserId();
     if EXPECTED_OIDS.take() != Some((role_oid.into(), pg_sys::MyDatabaseId.into())) {
         Report::new("28000", "the session's role or database was dropped or renamed").raise();

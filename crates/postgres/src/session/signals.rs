@@ -42,10 +42,10 @@ pub fn install_hooks() {
     replace_functions(&[(c"pg_cancel_backend", cancel_session), (c"pg_terminate_backend", terminate_session)]);
 }
 
-pub unsafe fn check_signal_privilege(target_role: u32, error_text: &PermissionErrorText) {
-    let has_privileges = |role: u32| pg_sys::has_privs_of_role(pg_sys::GetUserId(), role.into());
+pub unsafe fn check_signal_privilege(user: pg_sys::Oid, target_role: u32, error_text: &PermissionErrorText) {
+    let has_privileges = |role: u32| pg_sys::has_privs_of_role(user, role.into());
     let (is_allowed, detail) = match pg_sys::superuser_arg(target_role.into()) {
-        true => (pg_sys::superuser(), error_text.superuser_detail),
+        true => (pg_sys::superuser_arg(user), error_text.superuser_detail),
         false => (has_privileges(target_role) || has_privileges(SIGNAL_BACKEND_ROLE), error_text.role_detail),
     };
     if !is_allowed {
@@ -68,7 +68,7 @@ unsafe fn find_target(pid: i32, error_text: &PermissionErrorText) -> Target {
     let Some(session) = gateway::send_request(SessionRequest::Get(number)).pop() else {
         return Target::Process(number);
     };
-    check_signal_privilege(session.role_oid, error_text);
+    check_signal_privilege(pg_sys::GetUserId(), session.role_oid, error_text);
     Target::OtherSession(number)
 }
 

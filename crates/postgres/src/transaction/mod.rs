@@ -321,6 +321,7 @@ unsafe fn end_transaction() {
     handle::clear_handles();
     table::clear_new_storage();
     table::clear_wide_values();
+    table::attach_row_ids(None);
     table::deleted_versions::clear_versions();
     snapshot::end_transaction();
     first_statement::end_transaction();

@@ -7,7 +7,7 @@ use waterline_types::key::{skip_components, split_first_component};
 use waterline_types::{KeyBuilder, Result, RowReader, SortOrder, TableId, Value, error};
 
 use super::inverted::TokenLayout;
-use super::reverse_entries::{build_reverse_key, build_reverse_row};
+use super::reverse_entries::{build_reverse_key, build_reverse_row, read_expression_lists};
 use crate::access::relation;
 use crate::pg::codec::KeyCodec;
 use crate::pg::error::{raise_error, raise_unsupported};
@@ -120,11 +120,12 @@ pub unsafe fn describe_columns(index: Relation) -> (Vec<KeyColumn>, Option<Token
 }
 
 impl IndexLayout {
+    /// Evaluates nothing: any role that scans the table builds the layouts of its indexes.
     pub unsafe fn new(index: Relation) -> Self {
         let (definition, (columns, tokens)) = (&*(*index).rd_index, describe_columns(index));
-        let expression_lists = [pg_sys::RelationGetIndexExpressions(index), pg_sys::RelationGetIndexPredicate(index)];
+        let expression_lists = read_expression_lists(index);
         let mut attributes = std::ptr::null_mut();
-        expression_lists.iter().for_each(|list| pg_sys::pull_varattnos(list.cast(), 1, &mut attributes));
+        expression_lists.iter().for_each(|list| pg_sys::pull_varattnos(*list, 1, &mut attributes));
         let expression_columns = ffi::iter_attribute_numbers(attributes).map(|number| usize::try_from(number - 1).ok());
         Self {
             oid: (*index).rd_id,

@@ -55,9 +55,7 @@ const FIXED_FORMAT_TYPES: [Oid; 8] = [
 
 /// Examines the expressions as stored, before SQL functions are inlined, so the result never changes for an index.
 pub unsafe fn needs_reverse_entries(index: Relation) -> bool {
-    let lists =
-        [pg_sys::Anum_pg_index_indexprs, pg_sys::Anum_pg_index_indpred].map(|each| read_expressions(index, each));
-    lists
+    read_expression_lists(index)
         .into_iter()
         .any(|list| may_be_nondeterministic(list, null_mut()) || concatenates_variable_format(list, null_mut()))
 }
@@ -66,6 +64,12 @@ pub unsafe fn needs_reverse_entries(index: Relation) -> bool {
 /// stay writable.
 pub unsafe fn has_nondeterministic_predicate(index: Relation) -> bool {
     may_be_nondeterministic(read_expressions(index, pg_sys::Anum_pg_index_indpred), null_mut())
+}
+
+/// Returns the expressions and the predicate as stored. `RelationGetIndexExpressions` and `RelationGetIndexPredicate` fold
+/// constants, which calls the table owner's functions as the current user.
+pub(super) unsafe fn read_expression_lists(index: Relation) -> [*mut Node; 2] {
+    [pg_sys::Anum_pg_index_indexprs, pg_sys::Anum_pg_index_indpred].map(|each| read_expressions(index, each))
 }
 
 /// `attribute` is a column of `pg_index` that holds expressions. Returns null if it is null.
@@ -157,10 +161,14 @@ impl IndexLayout {
         self.write_reverse_entry(transaction, &[], &[], Replaced::Nothing, command)
     }
 
-    /// Raises an error unless a row that has no reverse entry is certain to have no entry.
+    /// Returns whether a row that has no reverse entry is certain to have no entry.
+    pub fn has_marker(&self) -> bool {
+        transaction::with(|transaction| self.read_reverse_entries(transaction, &[Bytes::new()]))[0].is_some()
+    }
+
+    /// Raises an error unless `has_marker` is true.
     pub unsafe fn check_marker(&self) {
-        let marker = transaction::with(|transaction| self.read_reverse_entries(transaction, &[Bytes::new()]));
-        if marker[0].is_none() {
+        if !self.has_marker() {
             let name = CStr::from_ptr(pg_sys::get_rel_name(self.oid)).to_string_lossy();
             Report::new(
                 "55000",

@@ -86,6 +86,9 @@ unsafe fn find_old_key(
     if let Some(entry_key) = index.take_reverse_entry(row_key, command) {
         return Some(index.decode_entry_key(&entry_key));
     }
+    if index.is_complete && index.has_marker() {
+        return None;
+    }
     // An index of format version 1 has entries without reverse entries.
     match index.compute_key(slot) {
         Some(key) if index.has_entry(&index.build_entry(&key, row_key).key.to_vec().into(), row_key) => {

@@ -32,6 +32,7 @@ pub use self::lock::{
 pub use self::modify::{may_have_deleted_rows, record_deletion};
 pub use self::moves::{Destination, find_committed_move};
 pub use self::relocation::Relocation;
+pub use self::row_id::{attach_row_ids, detach_row_ids};
 pub use self::scan::get_slot_scan;
 pub use self::storage::{
     clear_new_storage, copy_table, declare_new_storage, is_built_above, is_new_storage, is_newer_storage, record_build,

@@ -14,13 +14,14 @@ use waterline_ipc::sessions::{FIRST_SESSION_NUMBER, SessionRequest};
 use waterline_types::process_name::get_node_name;
 use waterline_types::{Lsn, Record, Result, error};
 
+pub use super::worker_session::start_worker_session;
 use super::{build_checks, descriptor_upgrade, fixed_catalog};
 use crate::ddl::peers::{liveness, nodes};
 use crate::ddl::statements::databases::{self, TEMPLATE0_OID};
 use crate::ddl::{apply, locks};
 use crate::transaction::catalog::shared::{get_state, request_rebuild};
 use crate::transaction::catalog::store::{self, try_run_separately};
-use crate::transaction::catalog::{object_ids, progress};
+use crate::transaction::catalog::{freshness, object_ids, progress};
 use crate::transaction::gateway;
 
 /// The supervisor reads these two files in the data directory.
@@ -87,6 +88,8 @@ struct Launcher {
     last_builtin_oid: u32,
     last_membership_check: Instant,
     last_head_read: Instant,
+    /// An earlier process of this node may serve clients until then, and DDL would not wait for it.
+    earlier_lease_expiry: Instant,
 }
 
 #[pg_guard]
@@ -99,8 +102,9 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_launcher(_argument: Datum)
     let last_builtin_oid = pg_sys::get_role_oid(crate::ddl::peers::PEER_ROLE.as_ptr(), false).into();
     pg_sys::AbortCurrentTransaction();
     get_state().peer_role_oid.store(last_builtin_oid, Ordering::SeqCst);
+    let now = Instant::now();
     let mut launcher =
-        Launcher { last_builtin_oid, last_membership_check: Instant::now(), last_head_read: Instant::now() };
+        Launcher { last_builtin_oid, last_membership_check: now, last_head_read: now, earlier_lease_expiry: now };
     let mut last_result = None;
     loop {
         let result = match fixed_catalog::get_catalog_lsn() {
@@ -164,6 +168,10 @@ impl Launcher {
 
     unsafe fn check_membership(&mut self) -> Result<()> {
         self.last_membership_check = Instant::now();
+        if !get_state().freshness.has_lease() {
+            // Reports a process that another one has replaced.
+            try_run_separately(|storage| block_on(storage.renew_session()))?;
+        }
         liveness::terminate_orphaned_sessions()?;
         nodes::register_node()
     }
@@ -183,7 +191,9 @@ impl Launcher {
 
     unsafe fn join_cluster(&mut self) -> Result<()> {
         try_run_separately(|storage| store::create_tables(storage, self.last_builtin_oid))?;
-        try_run_separately(|storage| fence_earlier_sessions(storage))?;
+        if try_run_separately(|storage| fence_earlier_sessions(storage))? {
+            self.earlier_lease_expiry = Instant::now() + freshness::LEASE_DURATION;
+        }
         object_ids::renew_lease()?;
         nodes::remove_earlier_processes()?;
         nodes::register_node()?;
@@ -192,6 +202,7 @@ impl Launcher {
         for database in databases.into_iter().filter(|&database| database != 0) {
             self.upgrade_descriptors(database, version, lsn);
         }
+        std::thread::sleep(self.earlier_lease_expiry.saturating_duration_since(Instant::now()));
         get_state().has_catalog.store(true, Ordering::SeqCst);
         Ok(())
     }
@@ -303,16 +314,17 @@ fn lease_fixed_position(storage: &mut store::Storage) -> Result<()> {
 }
 
 /// A commit of the node's previous process may still be on its way to the log. Table locks exempt a node by its name, so
-/// they would not stop that commit.
-unsafe fn fence_earlier_sessions(storage: &mut store::Storage) -> Result<()> {
+/// they would not stop that commit. Returns whether there was such a session.
+unsafe fn fence_earlier_sessions(storage: &mut store::Storage) -> Result<bool> {
     let mut sessions = store::fetch_current_control_state(storage)?.sessions;
     let own_name = nodes::get_own_name();
     // A session that format 2 stored has no address in its name.
     sessions.retain(|_, session| [&*own_name, get_node_name(&own_name)].contains(&&*session.client_name));
     sessions.pop_last();
-    sessions
-        .into_keys()
-        .try_for_each(|session| block_on(storage.submit_record(Record::FenceSession(session))).map(drop))
+    for &session in sessions.keys() {
+        block_on(storage.submit_record(Record::FenceSession(session)))?;
+    }
+    Ok(!sessions.is_empty())
 }
 
 /// Discards the sequence ranges that were reset, and records the last change that this node missed.
@@ -359,22 +371,6 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
         if !run_in_transaction(|| apply::apply_entry(version, task.lsn, version == task.version)) {
             return;
         }
-    }
-}
-
-/// Connects a background worker, and overrides the settings of `database` that could hinder or subvert it.
-pub unsafe fn start_worker_session(database: u32) {
-    pg_sys::BackgroundWorkerUnblockSignals();
-    pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, pg_sys::BGWORKER_BYPASS_ALLOWCONN);
-    let disabled_names =
-        [c"lock_timeout", c"statement_timeout", c"transaction_timeout", c"default_transaction_read_only"];
-    for (name, value) in disabled_names.map(|name| (name, c"0")).into_iter().chain([(c"search_path", c"pg_catalog")]) {
-        pg_sys::SetConfigOption(
-            name.as_ptr(),
-            value.as_ptr(),
-            pg_sys::GucContext::PGC_SUSET,
-            pg_sys::GucSource::PGC_S_OVERRIDE,
-        );
     }
 }
 

@@ -121,6 +121,11 @@ pub enum PeerRequest {
         token: u64,
         timeout: Duration,
     },
+    /// Fails unless `role` may terminate each session of `database`. Needs cluster version 5.
+    CheckTerminationPrivilege {
+        database: u32,
+        role: u32,
+    },
 }
 
 const fn build_lock_request(locks: Vec<HeldLock>) -> PeerRequest {

@@ -46,6 +46,10 @@ unsafe fn serve_request(request: PeerRequest) {
     match request {
         PeerRequest::Begin { cluster_id, target_name, node_name, pid, token } => {
             nodes::check_own_identity(cluster_id, &target_name).or_raise();
+            // A process that another one has replaced must not take the locks in its name.
+            if !get_state().freshness.has_lease() {
+                store::run_separately(|storage| block_on(storage.renew_session()));
+            }
             nodes::begin_peer_transaction(&node_name, pid, token);
             IS_SERVING.set(true);
         }
@@ -80,8 +84,8 @@ unsafe fn serve_request(request: PeerRequest) {
         PeerRequest::Apply { version, lsn } => {
             IS_ENTRY_COMMITTED.set(true);
             // A new table or index was filled without row locks. Once the gateway has seen the schema position, its lock
-            // requests wait until their owner has those rows.
-            store::run_separately(|storage| block_on(storage.fetch_read_position()));
+            // requests wait until their owner has those rows. The renewal fails in a process that another one has replaced.
+            store::run_separately(|storage| block_on(storage.renew_session()));
             if IS_ENTRY_WRITTEN.get() {
                 progress::advance_at_commit(version, lsn);
             } else {
@@ -89,6 +93,9 @@ unsafe fn serve_request(request: PeerRequest) {
             }
         }
         PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
+        PeerRequest::CheckTerminationPrivilege { database, role } => {
+            databases::check_termination_privilege(database.into(), role.into());
+        }
         PeerRequest::CheckTemplateIsUnused { template } => databases::lock_unused_template(template.into()),
         PeerRequest::CheckTemporaryDependents { changes, request_index } => {
             apply::temporary_dependents::check_statement(&changes, request_index)

@@ -126,7 +126,7 @@ pub unsafe fn find_option(options: *mut pg_sys::List, name: &CStr) -> Option<*mu
 
 pub unsafe fn check_database_is_unused(name: *const std::ffi::c_char) {
     let database = pg_sys::get_database_oid(name, true);
-    if database != Oid::INVALID && database != pg_sys::MyDatabaseId {
+    if database != Oid::INVALID && database != pg_sys::MyDatabaseId && session::databases::is_owner(database) {
         peers::broadcast(&peers::PeerRequest::CheckDatabaseIsUnused { database: database.into() });
     }
 }

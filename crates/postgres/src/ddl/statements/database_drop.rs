@@ -6,12 +6,17 @@
 use std::ffi::{c_char, c_int};
 
 use pgrx::pg_sys::{self, Oid};
+use waterline_ipc::block_on;
+use waterline_types::ClusterVersion;
 
 use super::adaptations::find_option;
+use crate::ddl::peers::{self, PeerRequest};
 use crate::pg::error::Report;
 use crate::pg::ffi::call_guarded;
 use crate::session::databases::{close_sessions, is_owner, is_template};
-use crate::transaction::catalog::{self, OpenRelation, to_string};
+use crate::transaction::catalog::{self, OpenRelation, store, to_string};
+
+const TERMINATION_CHECK_VERSION: ClusterVersion = ClusterVersion(5);
 
 unsafe extern "C-unwind" {
     fn DropSetting(database: Oid, role: Oid);
@@ -33,6 +38,9 @@ pub unsafe fn try_drop_database(statement: &pg_sys::DropdbStmt, is_top_level: bo
     // Only a database that was created after `lock_dropped_database` is not locked yet.
     pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, database, 0, pg_sys::AccessExclusiveLock as c_int);
     let is_forced = find_option(statement.options, c"force").is_some();
+    if is_forced && !pg_sys::superuser() {
+        check_remote_sessions(database);
+    }
     close_sessions(database, is_forced);
     if is_forced {
         pg_sys::TerminateOtherDBBackends(database);
@@ -48,6 +56,15 @@ pub unsafe fn try_drop_database(statement: &pg_sys::DropdbStmt, is_top_level: bo
     pg_sys::QueryCancelPending = 0;
     pg_sys::QueryCancelHoldoffCount -= 1;
     true
+}
+
+/// Fails unless the current user may terminate the sessions of `database` on the other nodes, which do that as a superuser.
+unsafe fn check_remote_sessions(database: Oid) {
+    let control = store::run_separately(|storage| block_on(storage.fetch_control_state()));
+    if control.version >= TERMINATION_CHECK_VERSION {
+        let (database, role) = (database.into(), pg_sys::GetUserId().into());
+        peers::broadcast(&PeerRequest::CheckTerminationPrivilege { database, role });
+    }
 }
 
 unsafe fn check_has_no_backends(database: Oid, name: *const c_char) {

@@ -48,6 +48,7 @@ struct BackendState {
     local_settings: Vec<LocalSetting>,
     savepoints: Savepoints,
     triggers: Option<DeferredTriggers>,
+    row_ids: Option<(i64, i64)>,
 }
 
 /// The session's slot in the block table.
@@ -174,6 +175,7 @@ unsafe fn try_detach() -> Option<Detachment> {
 
     let (begin, timeouts, savepoints) = (begin::describe_block(), get_timeouts(), Savepoints::capture());
     let (catalog_lsn, has_snapshot) = (freshness::get_transaction_catalog_lsn(), pg_sys::FirstSnapshotSet);
+    let row_ids = table::detach_row_ids();
     let (transaction, triggers) = table::capture_triggers(|| {
         suspension::suspend_transaction(|| {
             pg_sys::EndTransactionBlock(false);
@@ -184,10 +186,11 @@ unsafe fn try_detach() -> Option<Detachment> {
     (*pgstat_prep_database_pending(pg_sys::MyDatabaseId)).xact_commit -= 1;
     let (has_savepoints, has_deferred_triggers) = (!savepoints.is_empty(), triggers.is_some());
     let has_local_settings = !local_settings.is_empty();
-    let backend_state = (has_savepoints || has_deferred_triggers || has_local_settings).then(|| {
-        let state = BackendState { local_settings, savepoints, triggers };
-        postcard::to_stdvec(&state).expect("a vector accepts any state").into()
-    });
+    let backend_state =
+        (has_savepoints || has_deferred_triggers || has_local_settings || row_ids.is_some()).then(|| {
+            let state = BackendState { local_settings, savepoints, triggers, row_ids };
+            postcard::to_stdvec(&state).expect("a vector accepts any state").into()
+        });
     let has_effects = has_snapshot || lock_count > 0 || transaction.is_some() || backend_state.is_some();
     let block = has_effects.then(|| DetachedBlock {
         catalog_event_count,
@@ -243,7 +246,7 @@ pub unsafe fn end_batch() -> Option<Detachment> {
 pub unsafe fn resume_block(begin: DeferredBegin, block: &DetachedBlock) {
     let _switch = ffi::ContextSwitch::new(pg_sys::CurrentMemoryContext);
     let decode_state = |bytes| postcard::from_bytes(bytes).expect("a backend has encoded the state");
-    let BackendState { local_settings, savepoints, triggers } =
+    let BackendState { local_settings, savepoints, triggers, row_ids } =
         block.backend_state.as_deref().map(decode_state).unwrap_or_default();
     let (slot_index, client) = SLOT_INDEX.get().zip(session::client::get_client()).expect("the block has detached");
     begin::begin_block(DeferredBegin { is_aborted: false, ..begin });
@@ -258,6 +261,7 @@ pub unsafe fn resume_block(begin: DeferredBegin, block: &DetachedBlock) {
     if block.may_have_deleted_rows {
         table::record_deletion();
     }
+    table::attach_row_ids(row_ids);
     local_settings::apply_settings(local_settings);
     block.transaction.iter().for_each(suspension::resume_transaction);
     triggers.into_iter().for_each(|triggers| triggers.queue_events());
