@@ -513,6 +513,10 @@ impl ControlState {
                 CatalogChange::UnlinkPartition(table) => self.edit_table(*table, |table| table.parent = None),
                 CatalogChange::InvalidateIndex(table) => self.set_coverage(*table, IndexCoverage::Invalid),
                 CatalogChange::EndIndexMaintenance(table) => self.set_coverage(*table, IndexCoverage::Unmaintained),
+                CatalogChange::ValidateIndex { index, is_partial } => {
+                    let coverage = if *is_partial { IndexCoverage::Partial } else { IndexCoverage::Complete };
+                    self.edit_table(*index, |table| table.index.iter_mut().for_each(|index| index.coverage = coverage));
+                }
                 CatalogChange::InvalidateCatalogs { exempt_clients } => {
                     let sessions =
                         self.sessions.values_mut().filter(|each| !exempt_clients.contains(&each.client_name));

@@ -183,7 +183,9 @@ impl Commit {
         let get_version = |attachment: &Attachment| match attachment {
             Attachment::Notification { .. } | Attachment::Changes(_) => 4,
         };
-        self.attachments.iter().map(get_version).max().unwrap_or(3)
+        let validates_index = |change: &CatalogChange| matches!(change, CatalogChange::ValidateIndex { .. });
+        let min_version = if self.catalog_changes.iter().any(validates_index) { 5 } else { 3 };
+        self.attachments.iter().map(get_version).fold(min_version, u32::max)
     }
 
     pub fn has_lock_in(&self, shards: &ShardSet) -> bool {
@@ -242,6 +244,12 @@ pub enum CatalogChange {
     EndIndexMaintenance(TableId),
     /// Does not advance the schema position.
     Job(JobChange),
+    /// Like `InvalidateIndex`, but sets `IndexCoverage::Partial` or `Complete`, for an index that is valid in PostgreSQL's
+    /// catalog. Writers maintain such an index, so this also replaces `Unmaintained`.
+    ValidateIndex {
+        index: TableId,
+        is_partial: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

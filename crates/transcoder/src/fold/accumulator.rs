@@ -192,6 +192,7 @@ impl Accumulator {
             | CatalogChange::DropTable(table)
             | CatalogChange::UnlinkPartition(table)
             | CatalogChange::InvalidateIndex(table)
+            | CatalogChange::ValidateIndex { index: table, .. }
             | CatalogChange::EndIndexMaintenance(table)) = change
             else {
                 continue;

@@ -27,7 +27,7 @@ use pgrx::pg_sys::{self, Datum, IndexAmRoutine, IndexBulkDeleteResult, IndexVacu
 pub use self::build::{has_outdated_entries, rebuild_older_indexes};
 pub use self::conflicts::{end_conflict_search, is_abandoned};
 pub use self::layout::{IndexKind, IndexLayout, KeyColumn, describe_columns};
-pub use self::online::{has_interrupted_build, resume_job, skip_validation};
+pub use self::online::{has_interrupted_build, resume_job, skip_validation, writer_exclusion};
 pub use self::point_scan::{install_point_scan, is_point_scan};
 pub use self::projection::KeyProjection;
 pub use self::scan::{FetchDescriptor, fetch_row, get_slot_scan};

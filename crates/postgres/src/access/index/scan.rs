@@ -115,6 +115,13 @@ unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData, table: Relation
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn advance_scan(descriptor: IndexScanDesc, direction: ScanDirection::Type) -> bool {
+    // CONCURRENTLY may withdraw an arbiter of a running ON CONFLICT. Inserts skip that index, so it has no conflict.
+    if (*(*descriptor).xs_snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY
+        && get_state(descriptor).is_none()
+        && relation::get_layout((*descriptor).heapRelation).find_index((*(*descriptor).indexRelation).rd_id).is_none()
+    {
+        return false;
+    }
     let scan = get_state(descriptor).get_or_insert_with(|| start_scan(&mut *descriptor, (*descriptor).heapRelation));
     scan.direction = direction;
     (*(*descriptor).xs_heapfetch.cast::<FetchDescriptor>()).scan = descriptor;

@@ -119,7 +119,8 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
         let Some(primary_key) = &layout.primary_key else { return };
         (primary_key, inserted_row)
     } else {
-        let index = layout.get_index(oid);
+        // CONCURRENTLY may have withdrawn the index since the insert.
+        let Some(index) = layout.find_index(oid) else { raise_duplicate(violated.as_ptr(), None) };
         (index, inserted_row.and_then(|entry| get_own_row(layout.id, &index.get_row_key(&violation.key, &entry))))
     };
     let index = relation::open_relation(index_layout.oid);

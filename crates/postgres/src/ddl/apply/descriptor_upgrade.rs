@@ -5,10 +5,10 @@ use std::ffi::CString;
 use pgrx::pg_sys::{self, Oid};
 use waterline_types::record::CatalogChange;
 use waterline_types::schema::IndexCoverage;
-use waterline_types::{ControlState, Result, SqlType, TableDescriptor};
+use waterline_types::{ControlState, Result, SqlType, TableDescriptor, TableId};
 
 use super::sql_types::{add_sql_types, contains_nondeterministic_text};
-use crate::ddl::publish::descriptors::get_concurrent_change;
+use crate::ddl::publish::descriptors::{can_validate_index, get_concurrent_change};
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::store::{self, Storage};
 use crate::transaction::catalog::{self, OpenRelation, scan_catalog, to_string};
@@ -36,13 +36,16 @@ unsafe fn list_corrections(control: &ControlState) -> Vec<CatalogChange> {
     let database = to_string(pg_sys::get_database_name(pg_sys::MyDatabaseId));
     let tables = control.tables.values().filter(|table| !table.is_hidden && table.database == database);
     let mut changes: Vec<_> = tables.filter_map(|table| correct_table(table)).map(CatalogChange::PutTable).collect();
+    let get_coverage = |id: &TableId| control.tables.get(id).and_then(|table| table.index).map(|index| index.coverage);
     let is_missing = |change: &CatalogChange| match change {
         CatalogChange::UnlinkPartition(id) => control.tables.get(id).is_some_and(|table| table.parent.is_some()),
-        CatalogChange::InvalidateIndex(id) => control
-            .tables
-            .get(id)
-            .and_then(|table| table.index)
-            .is_some_and(|index| matches!(index.coverage, IndexCoverage::Complete | IndexCoverage::Partial)),
+        CatalogChange::InvalidateIndex(id) => {
+            matches!(get_coverage(id), Some(IndexCoverage::Complete | IndexCoverage::Partial))
+        }
+        CatalogChange::ValidateIndex { index, .. } => {
+            matches!(get_coverage(index), Some(IndexCoverage::Invalid | IndexCoverage::Unmaintained))
+                && can_validate_index(control)
+        }
         _ => false,
     };
     for oid in [catalog::INHERITS, catalog::INDEX] {

@@ -8,6 +8,7 @@ use super::libpq::{Failure, PeerConnection};
 use super::{
     Peer, PeerRequest, RESPONSE_TIMEOUT, Refusal, broadcast, build_query, connect, liveness, try_locking_request,
 };
+use crate::access::index::writer_exclusion;
 use crate::ddl::locks::HeldLock;
 use crate::ddl::statements::{concurrent_index, remote_dependents};
 use crate::transaction::is_interrupted;
@@ -48,8 +49,10 @@ pub(super) unsafe fn try_lock_nodes(request: &PeerRequest, timeout: Option<Durat
             Err(refusal) if needs_retry(refusal.sqlstate, deadline) => {
                 let request_count = remote_dependents::get_request_count();
                 broadcast(&PeerRequest::Unlock { locks: vec![share_lock], request_count });
+                writer_exclusion::admit_local_writers(table.into());
                 let remaining_time = deadline.map(|_| get_remaining_time(deadline));
                 try_locking_request(&barrier_request, remaining_time, Some(&refusal.node_name))?;
+                writer_exclusion::exclude_local_writers(table.into());
             }
             result => return result,
         }

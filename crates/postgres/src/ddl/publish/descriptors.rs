@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_namespace, Oid};
+use waterline_ipc::block_on;
 use waterline_types::record::CatalogChange;
-use waterline_types::{SequenceId, TableDescriptor, TableId};
+use waterline_types::{ControlState, SequenceId, TableDescriptor, TableId};
 
 use super::capture::{CapturedCatalog, CapturedRow, RowState};
 use crate::access::relation::{describe_relation, is_stored};
 use crate::ddl::statements::partitions::{self, InheritanceForm, StoredTables};
 use crate::pg::error::raise_unsupported;
 use crate::transaction::catalog::{
-    self, FIRST_USER_OID, OpenRelation, get_form, has_new_storage, scan_catalog, to_string,
+    self, FIRST_USER_OID, OpenRelation, get_form, has_new_storage, scan_catalog, store, to_string,
 };
 
 pub fn get_storage_id(class: &FormData_pg_class) -> Option<u32> {
@@ -81,18 +82,27 @@ pub unsafe fn derive_changes(captured: &[CapturedCatalog], mut altered_relations
     });
     let new_rows =
         [catalog::INHERITS, catalog::INDEX].into_iter().flat_map(|oid| get_rows(oid).map(move |row| (oid, row)));
-    let old_indexes = get_rows(catalog::INDEX).filter(|row| row.state == RowState::Deleted);
-    let maintained_indexes: Vec<_> = old_indexes
+    let old_indexes: Vec<_> = get_rows(catalog::INDEX)
+        .filter(|row| row.state == RowState::Deleted)
         .map(|row| get_form::<pg_sys::FormData_pg_index>(row.tuple))
-        .filter_map(|index| index.indisready.then_some(index.indexrelid))
         .collect();
+    let maintained_indexes: Vec<_> =
+        old_indexes.iter().filter_map(|index| index.indisready.then_some(index.indexrelid)).collect();
+    let validates_index = old_indexes.iter().any(|index| !index.indisvalid)
+        && can_validate_index(&store::run_separately(|storage| block_on(storage.fetch_control_state())));
     let concurrent_changes = new_rows
         .filter(|(_, row)| row.state == RowState::Inserted)
-        .filter_map(|(catalog, row)| get_concurrent_change(catalog, row.tuple, &maintained_indexes));
+        .filter_map(|(catalog, row)| get_concurrent_change(catalog, row.tuple, &maintained_indexes))
+        .filter(|change| validates_index || !matches!(change, CatalogChange::ValidateIndex { .. }));
     dropped.into_values().chain(puts).chain(concurrent_changes).collect()
 }
 
-/// Returns the change for the first phase of a concurrent detach or index drop, after which the statement may stop for good.
+pub fn can_validate_index(control: &ControlState) -> bool {
+    control.version.require_version(5, "the validation of an index").is_ok()
+}
+
+/// Returns the change for the first phase of a concurrent detach or index drop, after which the statement may stop for good,
+/// or for the last phase of a concurrent index build.
 /// `maintained_indexes` are the changed indexes that were ready for writers before this transaction.
 pub unsafe fn get_concurrent_change(
     catalog: u32,
@@ -105,10 +115,12 @@ pub unsafe fn get_concurrent_change(
     };
     if catalog == catalog::INDEX {
         let index = get_form::<pg_sys::FormData_pg_index>(tuple);
-        let id = find_id(index.indexrelid).filter(|_| !index.indisvalid)?;
-        Some(match !index.indisready && maintained_indexes.contains(&index.indexrelid) {
-            true => CatalogChange::EndIndexMaintenance(id),
-            false => CatalogChange::InvalidateIndex(id),
+        let id = find_id(index.indexrelid)?;
+        let is_partial = !pg_sys::heap_attisnull(tuple, pg_sys::Anum_pg_index_indpred as i32, std::ptr::null_mut());
+        Some(match (index.indisvalid, !index.indisready && maintained_indexes.contains(&index.indexrelid)) {
+            (true, _) => CatalogChange::ValidateIndex { index: id, is_partial },
+            (false, true) => CatalogChange::EndIndexMaintenance(id),
+            (false, false) => CatalogChange::InvalidateIndex(id),
         })
     } else {
         let link = get_form::<InheritanceForm>(tuple);

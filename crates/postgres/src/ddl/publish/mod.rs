@@ -54,6 +54,7 @@ type ChangesByKey = BTreeMap<Bytes, KeyedChange>;
 pub unsafe fn prepare_commit() {
     concurrent_index::restore_user();
     locks::missed::check_locks_were_kept();
+    crate::ddl::statistics::discard_invalid_index_statistics();
     if (capture::may_have_changes() || remote_dependents::has_owner_changes())
         && pg_sys::IsUnderPostmaster
         && !progress::is_advancing()
@@ -108,6 +109,7 @@ pub unsafe fn end_transaction() {
         get_state().committer_pid.store(0, Ordering::SeqCst);
     }
     PENDING_VERSION.set(None);
+    crate::ddl::statistics::end_transaction();
 }
 
 /// A writer on a node without the locks waits in storage, but with a snapshot from before the wait, so it must fail.

@@ -5,7 +5,9 @@
 
 pub mod purge;
 
-use pgrx::pg_sys::{self, Relation};
+use std::cell::RefCell;
+
+use pgrx::pg_sys::{self, Oid, Relation};
 use waterline_ipc::block_on;
 use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::ErrorKind;
@@ -14,6 +16,8 @@ use crate::access::relation::is_stored;
 use crate::ddl::locks::HeldLock;
 use crate::ddl::locks::fence::{LockKind, get_wait_policy};
 use crate::pg::error::Report;
+use crate::pg::ffi::{call_guarded, iter_oids};
+use crate::pg::local::BackendLocal;
 use crate::transaction;
 use crate::transaction::catalog::store::{self, HistoryEntry, LOCKS};
 use crate::transaction::catalog::{self, OpenRelation, progress};
@@ -22,6 +26,9 @@ const EXTENDED_STATISTIC_DATA: u32 = 3429;
 /// Autovacuum leaves a table alone for this long after any node has analyzed it, unless it has doubled. Each ANALYZE
 /// makes all sessions of all nodes plan again, which stalls a busy node for about 100 ms.
 const MIN_ANALYZE_INTERVAL_US: i64 = 600_000_000;
+
+/// The indexes that were invalid when the current transaction began to analyze their tables.
+static INVALID_INDEXES: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 /// Returns whether changes to `catalogs`, under no lock that other nodes hold too, are those of ANALYZE.
 pub fn are_statistics(mut catalogs: impl Iterator<Item = u32>) -> bool {
@@ -45,7 +52,27 @@ pub unsafe fn begin_analysis(table: Relation) {
         let lsn = block_on(storage.fetch_read_position())?.lsn;
         store::read_head(storage, lsn)
     });
+    let indexes = iter_oids(pg_sys::RelationGetIndexList(table));
+    let invalid_indexes: Vec<_> = indexes.filter(|&oid| !pg_sys::get_index_isvalid(oid)).collect();
+    INVALID_INDEXES.borrow_mut().extend(invalid_indexes);
     progress::wait_for_version(head.version);
+}
+
+/// Must run before a commit. ANALYZE may overlap another node's REINDEX CONCURRENTLY, which fails if its new index has
+/// statistics when it copies those of the old one. No plan uses an invalid index.
+#[inline]
+pub unsafe fn discard_invalid_index_statistics() {
+    for index in INVALID_INDEXES.take() {
+        pg_sys::CommandCounterIncrement();
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+        call_guarded!(purge::RemoveStatistics(index, 0));
+        pg_sys::PopActiveSnapshot();
+        pg_sys::CommandCounterIncrement();
+    }
+}
+
+pub fn end_transaction() {
+    INVALID_INDEXES.take();
 }
 
 unsafe fn has_recent_statistics(table: Relation) -> bool {

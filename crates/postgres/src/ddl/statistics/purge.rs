@@ -39,7 +39,7 @@ const TABLE_QUERY: &str = "
     ) SELECT array_agg(oid::int8) FROM written WHERE oid IN (SELECT starelid FROM pg_statistic)";
 
 unsafe extern "C-unwind" {
-    fn RemoveStatistics(relation: Oid, column_number: i16);
+    pub(super) fn RemoveStatistics(relation: Oid, column_number: i16);
     fn RemoveStatisticsDataById(statistics: Oid, is_inherited: bool);
 }
 

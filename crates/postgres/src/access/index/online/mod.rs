@@ -8,6 +8,7 @@
 mod catch_up;
 mod tasks;
 mod workers;
+pub mod writer_exclusion;
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -68,9 +69,9 @@ pub unsafe fn build_concurrently(table: Relation, index: Relation) {
     build.run_with_retries(|build, storage| build.run_round(storage));
     // New writers would queue behind a long one, and the rows that change during the wait would lengthen the last round.
     ddl::peers::acquire_locks(&[ddl::locks::HeldLock::for_barrier((*table).rd_id).with_mode(pg_sys::ShareLock)]);
-    wait_for_local_writers(table);
+    writer_exclusion::wait_for_local_writers((*table).rd_id);
     build.run_rounds();
-    pg_sys::LockRelationOid((*table).rd_id, pg_sys::ShareLock as pg_sys::LOCKMODE);
+    writer_exclusion::exclude_local_writers((*table).rd_id);
     pg_sys::CacheInvalidateRelcache(table);
     ddl::locks::fence::acquire_cluster_locks();
     let last_lsn = snapshot::fetch_newest_lsn();
@@ -89,17 +90,6 @@ pub unsafe fn build_concurrently(table: Relation, index: Relation) {
 pub unsafe fn resume_job(table: Oid, index: Oid) {
     RESUMED_INDEX.set(index);
     pg_sys::index_concurrently_build(table, index);
-}
-
-unsafe fn wait_for_local_writers(table: Relation) {
-    let tag = pg_sys::LOCKTAG {
-        locktag_field1: pg_sys::MyDatabaseId.into(),
-        locktag_field2: (*table).rd_id.into(),
-        locktag_type: pg_sys::LockTagType::LOCKTAG_RELATION as u8,
-        locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as u8,
-        ..Default::default()
-    };
-    pg_sys::WaitForLockers(tag, pg_sys::ShareLock as pg_sys::LOCKMODE, true);
 }
 
 /// The index is complete when it becomes ready, so PostgreSQL's second pass has no row to add.
@@ -235,10 +225,12 @@ impl Build {
 impl Drop for Build {
     fn drop(&mut self) {
         let end_job = |storage: &mut Storage| {
-            // Another node may have completed the job while this one was paused. The index is then valid.
+            // Another node may have completed the job while this one was paused. The index is then valid, and the log
+            // leader rejects the `Abort`. A leader of cluster version 4 does not, so this check precedes the commit.
             if let Some(job) = self.job {
                 store::fetch_current_control_state(storage)?.bulk.require_job(job)?;
             }
+            waterline_types::fail_points::pause_if_enabled("index_build_cleanup");
             // Its entries would keep the values of deleted rows.
             storage.add_catalog_change(CatalogChange::EndIndexMaintenance(self.layout.id));
             self.job.inspect(|&job| storage.add_catalog_change(CatalogChange::Job(JobChange::Abort(job))));
