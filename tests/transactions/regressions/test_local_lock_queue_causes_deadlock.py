@@ -10,8 +10,8 @@ from harness import wait_until
 from harness.stock_postgres import run_stock_postgres
 
 XFAIL_REASON = (
-    "other: If a shared advisory request queues behind an exclusive one of the same node, a cycle through that queue "
-    "and a row lock gives 40P01, where PostgreSQL reorders the queue and fails nothing."
+    "other: If a shared advisory request queues behind an exclusive one of the same node, which waits for a holder on "
+    "another, a cycle through that queue and a row lock gives 40P01, where PostgreSQL reorders the queue and fails nothing."
 )
 UPDATE = "UPDATE jobs SET run_count = run_count + 1 WHERE id = 1"
 WAIT_QUERY = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND pid = %s"
@@ -41,10 +41,13 @@ def check_cycle(holder_url: str, exclusive_url: str, follower_url: str) -> None:
         assert [future.exception() for future in futures] == [None] * 3
 
 
-@pytest.mark.parametrize("compute_indexes", [(0, 0, 0), (0, 1, 1)])
+def test_all_sessions_on_one_node(shared_cluster) -> None:
+    check_cycle(*map(shared_cluster.get_postgres_url, (0, 0, 0)))
+
+
 @pytest.mark.xfail(reason=XFAIL_REASON, strict=True)
-def test_waiters_on_one_node(shared_cluster, compute_indexes: tuple[int, ...]) -> None:
-    check_cycle(*map(shared_cluster.get_postgres_url, compute_indexes))
+def test_holder_on_other_node(shared_cluster) -> None:
+    check_cycle(*map(shared_cluster.get_postgres_url, (0, 1, 1)))
 
 
 def test_waiters_on_different_nodes_control(shared_cluster) -> None:

@@ -16,7 +16,7 @@ use crate::ddl::peers::PEER_WAIT_EVENT;
 use crate::ddl::peers::nodes;
 use crate::ddl::{self};
 use crate::pg::ffi::with_temporary_context;
-use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::shared::{get_peer_transactions, get_state};
 use crate::transaction::catalog::store::{Storage, try_run_separately};
 use crate::transaction::waits::local_waits::{LocalWait, iter_processes, list_local_waits};
 use crate::transaction::waits::table_waits::PositionHolder;
@@ -69,7 +69,7 @@ impl Report {
     }
 
     unsafe fn collect_local_edges(node: u32, waits: Vec<LocalWait>) -> Self {
-        let clients = get_state().peer_transactions.iter().filter_map(|entry| {
+        let clients = get_peer_transactions().iter().filter_map(|entry| {
             let (node, pid) = (entry.node_name_hash.load(Ordering::SeqCst), entry.client_pid.load(Ordering::SeqCst));
             (node != 0).then(|| (entry.pid.load(Ordering::SeqCst), Participant::Process { node, pid }))
         });
@@ -79,6 +79,8 @@ impl Report {
             waiting_processes.map(|process| (*process).pid).filter(|&pid| pid != pg_sys::MyProcPid).collect();
         let mut report = Self { node, clients: clients.collect(), waiting_pids, local_waits: Vec::new() };
         let yielded_pids = report.fail_yielding_requests(&waits);
+        let blocked_by_holder: BTreeSet<_> =
+            waits.iter().filter(|wait| !wait.is_queued_behind).map(|wait| wait.waiter).collect();
         for wait in waits.into_iter().filter(|wait| !yielded_pids.contains(&(*wait.waiter).pid)) {
             let pid = (*wait.waiter).pid;
             report.waiting_pids.insert(pid);
@@ -90,7 +92,7 @@ impl Report {
                     holder: report.get_participant(wait.holder_pid),
                     // PostgreSQL resolves a cycle that stays on this node. Any other passes through storage or a client.
                     can_fail: [pid, wait.holder_pid].iter().any(|pid| report.clients.contains_key(pid)),
-                    is_soft: false,
+                    is_soft: wait.is_advisory() && !blocked_by_holder.contains(&wait.waiter),
                 };
                 report.local_waits.push((edge, wait));
             }
@@ -101,7 +103,7 @@ impl Report {
     /// Ends the waits of the requests that can yield, if the holder may be waiting for the locks that their statement has on
     /// other nodes. Returns the waiters' pids. See `ddl::statements::restarts`.
     unsafe fn fail_yielding_requests(&self, waits: &[LocalWait]) -> BTreeSet<i32> {
-        let entries = get_state().peer_transactions.iter().filter(|entry| entry.can_yield.load(Ordering::SeqCst));
+        let entries = get_peer_transactions().iter().filter(|entry| entry.can_yield.load(Ordering::SeqCst));
         let mut pids: BTreeSet<_> = entries.map(|entry| entry.pid.load(Ordering::SeqCst)).collect();
         pids.retain(|&pid| {
             let mut own_waits = waits.iter().filter(|wait| (*wait.waiter).pid == pid && !wait.is_queued_behind);
@@ -150,7 +152,9 @@ impl Report {
         }
         let has_edges = !edges.is_empty();
         let victims = block_on(storage.report_waits(self.node, edges))?;
-        self.local_waits.iter().filter(|(edge, _)| victims.contains(edge)).for_each(|(_, wait)| wait.fail());
+        for (edge, wait) in self.local_waits.iter().filter(|(edge, _)| victims.contains(edge)) {
+            if edge.is_soft { wait.overtake_queue() } else { wait.fail() }
+        }
         Ok(has_edges)
     }
 }

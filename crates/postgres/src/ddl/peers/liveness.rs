@@ -13,7 +13,7 @@ use waterline_types::{ErrorKind, Result};
 use crate::ddl::locks::fence::LockKind;
 use crate::pg::local::BackendLocal;
 use crate::transaction;
-use crate::transaction::catalog::shared::get_state;
+use crate::transaction::catalog::shared::get_peer_transactions;
 use crate::transaction::catalog::store::{self, LOCKS, Storage};
 
 /// The token of the current transaction.
@@ -48,7 +48,7 @@ pub fn release_token() {
 }
 
 pub unsafe fn terminate_orphaned_sessions() -> Result<()> {
-    for entry in &get_state().peer_transactions {
+    for entry in get_peer_transactions() {
         let read_entry = || (entry.pid.load(SeqCst), entry.token.load(SeqCst));
         let (pid, token) = read_entry();
         if pid == 0 || token == 0 {

@@ -13,7 +13,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterId, KeyBuilder, KeyRange, Result, SortOrder, error};
 
 use crate::transaction::catalog::freshness::LEASE_DURATION;
-use crate::transaction::catalog::shared::{PeerTransaction, get_setting, get_state};
+use crate::transaction::catalog::shared::{PeerTransaction, get_peer_transactions, get_setting, get_state};
 use crate::transaction::catalog::store::{self, NODES, Storage, try_run_separately};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,18 +124,16 @@ pub fn hash_name(name: &str) -> u32 {
 
 /// Records that the current transaction holds locks for the process `client_pid` of the node `name`.
 pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32, token: u64) {
-    let try_claim = |pid: &std::sync::atomic::AtomicI32| {
-        pid.compare_exchange(0, pg_sys::MyProcPid, Ordering::SeqCst, Ordering::SeqCst).is_ok()
-    };
-    if let Some(entry) = get_state().peer_transactions.iter().find(|entry| try_claim(&entry.pid)) {
-        entry.token.store(token, Ordering::SeqCst);
-        entry.client_pid.store(client_pid, Ordering::SeqCst);
-        entry.node_name_hash.store(hash_name(name), Ordering::SeqCst);
-    }
+    let entry = &get_peer_transactions()[pg_sys::MyProcNumber as usize];
+    entry.pid.store(pg_sys::MyProcPid, Ordering::SeqCst);
+    entry.token.store(token, Ordering::SeqCst);
+    entry.client_pid.store(client_pid, Ordering::SeqCst);
+    entry.node_name_hash.store(hash_name(name), Ordering::SeqCst);
 }
 
 pub unsafe fn find_peer_transaction() -> Option<&'static PeerTransaction> {
-    get_state().peer_transactions.iter().find(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid)
+    let entry = get_peer_transactions().get(pg_sys::MyProcNumber as usize);
+    entry.filter(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid)
 }
 
 pub unsafe fn set_can_yield(can_yield: bool) {

@@ -15,7 +15,7 @@ use crate::ddl::locks::wait_chains::WaitChains;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
 use crate::session::pool::interrupts::disable_timeout;
-use crate::transaction::catalog::shared::{PeerTransaction, get_state};
+use crate::transaction::catalog::shared::{PeerTransaction, get_peer_transactions};
 use crate::transaction::waits;
 
 const CHECK_INTERVAL_MS: c_int = 10;
@@ -84,7 +84,7 @@ pub unsafe fn extend_wait(token: u64, timeout: Duration) {
         let has_advanced = holders.len() < HOLDER_COUNT.replace(holders.len());
         !holders.is_empty() && (has_advanced || !waits::has_external_wait(&holders, has_only_row_waits))
     };
-    let mut entries = get_state().peer_transactions.iter();
+    let mut entries = get_peer_transactions().iter();
     let entry = entries.find(|entry| entry.token.load(SeqCst) == token && can_extend(entry.pid.load(SeqCst)));
     let entry = entry.unwrap_or_else(|| Report::new("55P03", "the lock wait cannot be extended").raise());
     entry.wait_deadline.store(GetCurrentTimestamp() + timeout.as_micros() as i64, SeqCst);

@@ -14,9 +14,7 @@ use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::freshness::{CatalogLeaseState, TransactionStart};
 use crate::transaction::catalog::object_ids::ObjectIdLease;
 
-const MAX_PEER_TRANSACTIONS: usize = 256;
-
-/// All zeros is the initial state. One `TransactionStart` for each backend follows it.
+/// All zeros is the initial state. One `TransactionStart` for each backend follows it, and then as many `PeerTransaction`s.
 pub struct SharedState {
     /// The number of history entries that the local catalog includes.
     pub applied_version: AtomicU64,
@@ -49,7 +47,6 @@ pub struct SharedState {
     pub sequence_ranges: RangeCache,
     /// 0 until a process has asked the log.
     pub cluster_id: AtomicU64,
-    pub peer_transactions: [PeerTransaction; MAX_PEER_TRANSACTIONS],
 }
 
 /// A local session that holds locks for a transaction of another node.
@@ -79,7 +76,8 @@ pub unsafe fn install_hooks() {
 }
 
 unsafe fn get_byte_count() -> usize {
-    size_of::<SharedState>() + pg_sys::MaxBackends as usize * size_of::<TransactionStart>()
+    size_of::<SharedState>()
+        + pg_sys::MaxBackends as usize * (size_of::<TransactionStart>() + size_of::<PeerTransaction>())
 }
 
 #[pg_guard]
@@ -114,6 +112,13 @@ pub fn get_state() -> &'static SharedState {
 pub fn get_transaction_starts() -> &'static [TransactionStart] {
     // SAFETY: as in `get_state`. `MaxBackends` is fixed before the memory is requested.
     unsafe { std::slice::from_raw_parts(STATE.get().add(1).cast(), pg_sys::MaxBackends as usize) }
+}
+
+/// Indexed by process number.
+pub fn get_peer_transactions() -> &'static [PeerTransaction] {
+    let starts = get_transaction_starts();
+    // SAFETY: as in `get_transaction_starts`. Both types have the alignment of `AtomicU64`.
+    unsafe { std::slice::from_raw_parts(starts.as_ptr_range().end.cast(), starts.len()) }
 }
 
 pub fn get_progress_variable() -> *mut pg_sys::ConditionVariable {

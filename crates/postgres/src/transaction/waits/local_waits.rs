@@ -38,6 +38,21 @@ impl LocalWait {
         });
     }
 
+    pub unsafe fn is_advisory(&self) -> bool {
+        (*self.lock).tag.locktag_type == pg_sys::LockTagType::LOCKTAG_ADVISORY as u8
+    }
+
+    /// Moves the request to the head of the queue, as PostgreSQL's own check does, and grants it if no holder conflicts.
+    pub unsafe fn overtake_queue(&self) {
+        self.run_while_waiting(|_| {
+            let (head, link) = (&raw mut (*self.lock).waitProcs.dlist.head, &raw mut (*self.waiter).links);
+            ((*(*link).prev).next, (*(*link).next).prev) = ((*link).next, (*link).prev);
+            ((*link).prev, (*link).next) = (head, (*head).next);
+            ((*(*link).next).prev, (*head).next) = (link, link);
+            pg_sys::ProcLockWakeup(pg_sys::GetLocksMethodTable(self.lock), self.lock);
+        });
+    }
+
     /// Unless the wait has ended, calls `operation` with the hash of the lock. The wait cannot end during that call.
     pub unsafe fn run_while_waiting(&self, operation: impl FnOnce(u32)) {
         with_partition(self.lock, pg_sys::LWLockMode::LW_EXCLUSIVE, |hash| {
