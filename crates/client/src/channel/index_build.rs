@@ -71,7 +71,7 @@ async fn split_table(client: &Client, table: TableId, lsn: Lsn, min_row_count: u
     Ok(KeySample { tiered_row_count, keys })
 }
 
-async fn wait_for_fold(client: &Client, lsn: Lsn) -> Result<ReadPosition> {
+pub(super) async fn wait_for_fold(client: &Client, lsn: Lsn) -> Result<ReadPosition> {
     loop {
         let position = client.fetch_read_position().await?;
         if position.watermark_lsn >= lsn {

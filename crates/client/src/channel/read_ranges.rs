@@ -43,18 +43,20 @@ impl Channel {
     }
 
     /// If the changes since the snapshot were evicted, reads the ranges again. They are locked by then.
-    pub(super) async fn validate_reads(&mut self, reads: ReadSet) -> Result<()> {
+    /// Returns a schema position at which writers maintain their tables and indexes. No lock keeps that true.
+    pub(super) async fn validate_reads(&mut self, reads: ReadSet) -> Result<Lsn> {
         let client = self.client.clone();
-        let (is_below_horizon, ()) = tokio::try_join!(self.lock_ranges(&reads, &[]), check_storage(&client, &reads))?;
+        let (is_below_horizon, schema_lsn) =
+            tokio::try_join!(self.lock_ranges(&reads, &[]), check_storage(&client, &reads))?;
         if !is_below_horizon {
-            return Ok(());
+            return Ok(schema_lsn);
         }
         let lsns = [reads.snapshot_lsn, self.client.fetch_read_position().await?.lsn];
         for ranges in reads.ranges.chunks(MAX_CONCURRENT_COMPARISONS) {
             let comparisons = ranges.iter().map(|(table, range)| compare_versions(&self.client, *table, range, lsns));
             futures::future::try_join_all(comparisons).await?;
         }
-        Ok(())
+        Ok(schema_lsn)
     }
 
     /// Replies with a position that covers every writer that was waited for.
@@ -75,9 +77,11 @@ impl Channel {
 }
 
 /// Fails if writers no longer change a table or index of `reads`, whose ranges would therefore always be valid.
-async fn check_storage(client: &Client, reads: &ReadSet) -> Result<()> {
-    if client.fetch_read_position().await?.schema_lsn <= reads.snapshot_lsn {
-        return Ok(());
+/// Returns the schema position that it has checked.
+async fn check_storage(client: &Client, reads: &ReadSet) -> Result<Lsn> {
+    let schema_lsn = client.fetch_read_position().await?.schema_lsn;
+    if schema_lsn <= reads.snapshot_lsn {
+        return Ok(schema_lsn);
     }
     let tables = client.fetch_control_state().await?.tables;
     match reads.ranges.iter().find(|(id, _)| tables.get(id).is_none_or(|table| table.is_unmaintained_index())) {
@@ -85,7 +89,7 @@ async fn check_storage(client: &Client, reads: &ReadSet) -> Result<()> {
             SerializationFailure,
             "{SERIALIZATION_MESSAGE}: table or index {id} was dropped or rewritten after LSN {}", reads.snapshot_lsn
         )),
-        None => Ok(()),
+        None => Ok(schema_lsn),
     }
 }
 

@@ -22,7 +22,8 @@ use crate::pg::codec::RowCodec;
 use crate::pg::error::Report;
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
-use crate::transaction::{parallel, past, snapshot};
+use crate::transaction::past;
+pub use crate::transaction::past::get_past_lsn;
 
 pub struct TableLayout {
     pub id: TableId,
@@ -122,12 +123,6 @@ unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
             (true, false) => IndexCoverage::Complete,
         },
     })
-}
-
-/// Returns the position of the session's queries, if it is fixed and the schema has changed since.
-#[inline]
-pub unsafe fn get_past_lsn() -> Option<Lsn> {
-    snapshot::get_fixed_lsn().or_else(|| parallel::get_position()).filter(|&lsn| lsn < ddl::get_schema_lsn())
 }
 
 /// Returns the layout of the storage that `table` had at `lsn`, if that is another one and the transaction only reads it.

@@ -9,6 +9,7 @@ use pgrx::name_data_to_str;
 use pgrx::pg_sys::{self, FormData_pg_attribute, FormData_pg_class, FormData_pg_namespace, Oid, Relation};
 
 use crate::ddl;
+use crate::ddl::locks::dependencies::add_nested_types;
 use crate::ddl::statements::adaptations::find_shared_relation;
 use crate::ddl::statements::partitions::{InheritanceForm, iter_inheritors};
 use crate::pg::error::Report;
@@ -116,8 +117,9 @@ impl PastCatalog {
                     oid.into(),
                 )) == oid.into()
         };
-        // A default partition held the rows whose values now belong to a new one.
-        if tables.len() > old_tables.len() && old_tables.iter().any(is_default_partition) {
+        // A default partition held the rows whose values now belong to a new one, or lie outside the bounds of `table`.
+        let may_have_new_bounds = tables.len() > old_tables.len() || (*(*table).rd_rel).relispartition;
+        if may_have_new_bounds && old_tables.iter().any(is_default_partition) {
             PARTITION_FLAGS.into_iter().for_each(|flag| *flag = false);
         }
     }
@@ -155,6 +157,23 @@ impl PastCatalog {
             Some(class) if class.relispopulated => {}
             _ => self.raise_changed(relation, "it was created or populated later"),
         }
+        self.check_columns(relation, is_selected);
+    }
+
+    /// Returns whether, in a composite type inside `type_oid`, the name of an attribute belonged to another one.
+    unsafe fn has_reassigned_attribute(self, type_oid: Oid) -> bool {
+        let mut types = BTreeSet::new();
+        add_nested_types(type_oid, &mut types);
+        let row_relations = types.into_iter().map(|oid| pg_sys::get_typ_typrelid(oid.into()));
+        let mut old_attributes = row_relations
+            .filter(|&oid| oid != Oid::INVALID)
+            .flat_map(|oid| self.list_forms::<FormData_pg_attribute>(catalog::ATTRIBUTE, Some(oid)));
+        old_attributes
+            .any(|old| ![0, old.attnum].contains(&pg_sys::get_attnum(old.attrelid, old.attname.data.as_ptr())))
+    }
+
+    unsafe fn check_columns(self, relation: Relation, is_selected: impl Fn(i16) -> bool) {
+        let oid = (*relation).rd_id;
         let old_columns = self.list_forms::<FormData_pg_attribute>(catalog::ATTRIBUTE, Some(oid));
         let columns = get_attributes((*relation).rd_att).iter();
         for column in columns.filter(|column| !column.attisdropped && is_selected(column.attnum)) {
@@ -169,8 +188,44 @@ impl PastCatalog {
             {
                 self.raise_changed(relation, format_args!("its column \"{name}\" was added or replaced later"));
             }
+            if old_columns.iter().any(|old| old.attnum == column.attnum && !has_same_semantics(old, column))
+                || self.has_reassigned_attribute(column.atttypid)
+            {
+                let change = format_args!("the type or collation of its column \"{name}\" was changed later");
+                self.raise_changed(relation, change);
+            }
         }
     }
+
+    /// Checks the columns that `statement` reads through `parent`, in each child that it scans.
+    unsafe fn check_children(
+        self,
+        statement: &pg_sys::PlannedStmt,
+        parent: Relation,
+        is_selected: impl Fn(i16) -> bool,
+    ) {
+        let old_tables = self.list_inheritors((*parent).rd_id);
+        for entry in iter_pointers::<pg_sys::RangeTblEntry>(statement.rtable).map(|entry| &*entry) {
+            if entry.perminfoindex == 0 && old_tables.contains(&entry.relid.to_u32()) {
+                self.check_columns(OpenRelation::open(entry.relid, pg_sys::NoLock).0, |number| {
+                    let parent_number =
+                        pg_sys::get_attnum((*parent).rd_id, pg_sys::get_attname(entry.relid, number, false));
+                    parent_number != 0 && is_selected(parent_number)
+                });
+            }
+        }
+    }
+}
+
+/// Returns whether the two definitions of a column compare and print each value alike.
+unsafe fn has_same_semantics(old: &FormData_pg_attribute, new: &FormData_pg_attribute) -> bool {
+    let get_base_type = |oid| match pg_sys::get_typtype(oid) as u8 {
+        pg_sys::TYPTYPE_DOMAIN => pg_sys::getBaseType(oid),
+        _ => oid,
+    };
+    let types = [old.atttypid, new.atttypid].map(get_base_type);
+    let are_text = types.iter().all(|oid| [pg_sys::TEXTOID, pg_sys::VARCHAROID].contains(oid));
+    old.attcollation == new.attcollation && (types[0] == types[1] || are_text)
 }
 
 /// Removes from `info` what did not hold for `table` at the position.
@@ -202,7 +257,11 @@ pub unsafe fn check_plan(statement: &pg_sys::PlannedStmt) {
         let numbers: Vec<_> = iter_attribute_numbers((*permissions).selectedCols).collect();
         if has_history(relation.0) {
             // Attribute 0 is the whole row.
-            past.check_relation(relation.0, |number| numbers.contains(&0) || numbers.contains(&number.into()));
+            let is_selected = |number: i16| numbers.contains(&0) || numbers.contains(&number.into());
+            past.check_relation(relation.0, is_selected);
+            if (*(*relation.0).rd_rel).relhassubclass {
+                past.check_children(statement, relation.0, is_selected);
+            }
         }
     }
 }

@@ -117,6 +117,7 @@ unsafe extern "C-unwind" fn adjust_relation_info(
     }
     let table = relation::open_relation(table_oid);
     past_queries::restrict_relation(root, table.as_ptr(), info);
+    distrust_unique_indexes(root, table.as_ptr(), info);
     if !relation::is_stored(table.as_ptr()) {
         return;
     }
@@ -137,6 +138,21 @@ unsafe extern "C-unwind" fn adjust_relation_info(
         } else {
             (*(*root).glob).transientPlan = true;
         }
+    }
+}
+
+/// The planner takes a unique index as a proof without scanning it, but an older snapshot may have duplicates: a build waits
+/// only for the snapshots of its own node. Under a fixed position, `adjust_relation_info` hides the later indexes of a stored
+/// table. No other case has a position to compare with, or storage to compare.
+unsafe fn distrust_unique_indexes(root: *mut PlannerInfo, table: pg_sys::Relation, info: *mut RelOptInfo) {
+    let is_partitioned = (*(*table).rd_rel).relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE;
+    let may_have_duplicates = match snapshot::get_fixed_lsn() {
+        Some(lsn) => is_partitioned && lsn < ddl::get_schema_lsn(),
+        None => (is_partitioned || relation::is_stored(table)) && past::may_plan_for_past_statement(),
+    };
+    if may_have_duplicates {
+        ffi::iter_pointers::<IndexOptInfo>((*info).indexlist).for_each(|index| (*index).unique = false);
+        (*(*root).glob).transientPlan = true;
     }
 }
 

@@ -4,7 +4,7 @@
 //! request for one. That is equivalent to a later start of the statement, unless it was seen to wait. Such a wait gives
 //! the earlier snapshots its own position: see `waits::epochs`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use pgrx::pg_sys;
@@ -93,8 +93,18 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
     discard_time_ns: 0,
 }));
 
+/// The number of queries that are running inside one another. The executor's hooks set it.
+pub static QUERY_DEPTH: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
+
+/// A nested query may share a snapshot that had its position before the query locked its tables.
+#[inline]
+pub fn is_in_nested_query() -> bool {
+    QUERY_DEPTH.get() > 1
+}
+
 pub fn end_transaction() {
     local_snapshots::prepare_next_transaction();
+    freshness::set_has_imported_snapshot(false);
     let mut positions = POSITIONS.borrow_mut();
     positions.transaction_lsn = None;
     positions.leased_history_lsn = None;
@@ -221,12 +231,17 @@ unsafe fn get_transaction_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
         return set_transaction_lsn(local_snapshots::align_snapshots(&snapshots).lsn);
     };
     local_snapshots::align_snapshots_with_wait(&snapshots, lsn);
-    import_position(lsn);
+    use_earlier_position(lsn);
     lsn
 }
 
 /// Makes the transaction read at the position of another one's exported snapshot.
 pub unsafe fn import_position(lsn: Lsn) {
+    freshness::set_has_imported_snapshot(true);
+    use_earlier_position(lsn);
+}
+
+unsafe fn use_earlier_position(lsn: Lsn) {
     end_speculation();
     transaction::with(|transaction| block_on(transaction.lease_history(lsn)));
     set_transaction_lsn(lsn);
@@ -275,6 +290,13 @@ pub unsafe fn has_position(snapshot: pg_sys::Snapshot) -> bool {
     is_mvcc(snapshot) && get_statement_epoch(snapshot).and_then(epochs::find_position).is_some()
 }
 
+/// Returns the position of the active snapshot, if that is a statement's and has one.
+#[inline]
+pub unsafe fn find_active_position() -> Option<Lsn> {
+    let snapshot = pg_sys::ActiveSnapshotSet().then(|| pg_sys::GetActiveSnapshot()).filter(|&each| is_mvcc(each))?;
+    Some(epochs::find_position(get_statement_epoch(snapshot)?)?.lsn)
+}
+
 unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
     if let Some(lsn) = get_history_lsn().or_else(|| parallel::get_position()) {
         return lsn;
@@ -302,12 +324,15 @@ unsafe fn use_position(epoch: Epoch, current_lsn: Lsn) -> Lsn {
 
 /// Gives up the positions of waits at which the storage of `table` did not exist. `snapshot` has read nothing at them, so
 /// its statement can instead follow the DDL that it has waited for.
+///
+/// Only an outermost query may do that. It locks its tables before it starts, so those waits preceded its execution, as
+/// they precede the snapshot of a simple query. A nested query reads the earlier storage, or fails.
 #[inline]
 unsafe fn skip_positions_before_rewrite(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) {
     let Some(epoch) = is_mvcc(snapshot).then(|| get_statement_epoch(snapshot)).flatten() else { return };
     while let Some(position) = epochs::find_position(epoch).filter(|position| !position.is_used) {
         let current_lsn = get_current_lsn();
-        if past::exists_at(table, position.lsn) || !past::exists_at(table, current_lsn) {
+        if is_in_nested_query() || past::exists_at(table, position.lsn) || !past::exists_at(table, current_lsn) {
             return;
         }
         epochs::discard_unused_position(epoch);
@@ -380,6 +405,16 @@ pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapsh
     resolved
 }
 
+/// Like `resolve_for_scan`, for a scan that chose the storage `id` before `snapshot` had its position, or under another one.
+#[inline]
+pub unsafe fn resolve_for_storage(table: pg_sys::Relation, id: TableId, snapshot: pg_sys::Snapshot) -> Snapshot {
+    let resolved = resolve_for_scan(table, snapshot);
+    if !past::is_chosen_storage(table, id) {
+        raise_missing_storage(table, resolved.lsn);
+    }
+    resolved
+}
+
 /// Raises 40001 if `snapshot` has two versions of a key that `node` reads, unless that scans the target of a change. PostgreSQL
 /// changes only the own version of such a key.
 #[inline]
@@ -405,14 +440,16 @@ pub fn get_fixed_lsn() -> Option<Lsn> {
 /// Raises an error if the table or index was created, truncated or rewritten above `lsn`.
 pub unsafe fn check_existence(relation: pg_sys::Relation, lsn: Lsn) {
     if !past::exists_at(relation, lsn) {
-        let name = ffi::get_relation_name(relation).to_string_lossy();
-        let sqlstate = if settings::get_read_lsn().is_some() { "72000" } else { "40001" };
-        Report::new(
-            sqlstate,
-            format!("relation \"{name}\" was created, rewritten or dropped after the snapshot at LSN {lsn}"),
-        )
-        .raise();
+        raise_missing_storage(relation, lsn);
     }
+}
+
+#[cold]
+unsafe fn raise_missing_storage(relation: pg_sys::Relation, lsn: Lsn) -> ! {
+    let name = ffi::get_relation_name(relation).to_string_lossy();
+    let sqlstate = if settings::get_read_lsn().is_some() { "72000" } else { "40001" };
+    let message = format!("relation \"{name}\" was created, rewritten or dropped after the snapshot at LSN {lsn}");
+    Report::new(sqlstate, message).raise()
 }
 
 /// Turns a duplicate key into a serialization failure if a SERIALIZABLE transaction has read that the key is absent.

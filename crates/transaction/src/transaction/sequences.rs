@@ -1,7 +1,10 @@
 //! Requests about sequences. They take effect whether or not the transaction commits.
 
+use std::collections::BTreeMap;
+
 use waterline_protocol::sequence::{SequenceGrant, SequenceRequest, SequenceReturn, SequenceStates};
-use waterline_types::{Result, SequenceId, error};
+use waterline_types::record::SequenceState;
+use waterline_types::{Lsn, Result, SequenceId, error};
 
 use super::Transaction;
 use super::mode::Access;
@@ -91,5 +94,11 @@ impl<S: Storage> Transaction<S> {
     pub async fn fetch_sequence_states(&mut self) -> Result<SequenceStates> {
         let reply = self.execute_request(Access::Independent, |_| Request::GetSequenceStates).await?;
         expect_reply!(reply, Reply::SequenceStates(states) => Ok(states))
+    }
+
+    /// Returns, for each sequence that was set or replaced above `lsn`, a state that is past every value allocated by then.
+    pub async fn fetch_replaced_sequences(&mut self, lsn: Lsn) -> Result<BTreeMap<SequenceId, SequenceState>> {
+        let reply = self.execute_request(Access::Independent, |_| Request::GetReplacedSequences(lsn)).await?;
+        expect_reply!(reply, Reply::ReplacedSequences(states) => Ok(states))
     }
 }

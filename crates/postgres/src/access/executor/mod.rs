@@ -30,6 +30,7 @@ use crate::pg::settings::ReadLsnScope;
 use crate::session::pool;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
 use crate::transaction::catalog::local_snapshots;
+use crate::transaction::snapshot::QUERY_DEPTH;
 use crate::transaction::waits::table_waits;
 use crate::transaction::{self, handle, parallel, snapshot, speculation};
 
@@ -39,8 +40,6 @@ static NEXT_FINISH_HOOK: BackendLocal<Cell<pg_sys::ExecutorFinish_hook_type>> = 
 static NEXT_END_HOOK: BackendLocal<Cell<pg_sys::ExecutorEnd_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_UTILITY_HOOK: BackendLocal<Cell<pg_sys::ProcessUtility_hook_type>> = BackendLocal::new(Cell::new(None));
 
-/// The number of queries that are running inside one another.
-static QUERY_DEPTH: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
 static STATEMENT_KIND: BackendLocal<Cell<StatementKind>> = BackendLocal::new(Cell::new(StatementKind::Utility));
 
 pub unsafe fn install_hooks() {

@@ -104,7 +104,7 @@ unsafe fn store_matching_row(node: &IndexScanState, slot: *mut TupleTableSlot) -
     }
     let (keys, columns) = (std::slice::from_ref(&key), hints.read_columns.unwrap_or(ColumnMask::ALL));
     snapshot::prefetch_first_read(snapshot, columns, || Some(FirstRead::Keys(layout.id, keys.to_vec())));
-    let snapshot = snapshot::resolve_for_scan(table, snapshot);
+    let snapshot = snapshot::resolve_for_storage(table, layout.id, snapshot);
     snapshot::check_single_versions(hints.node, layout.id, snapshot, |hidden_keys| {
         hidden_keys.binary_search(&key).is_ok()
     });

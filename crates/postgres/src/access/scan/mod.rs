@@ -179,7 +179,7 @@ impl SlotScan {
         reader.read_columns = hints.read_columns.unwrap_or(ColumnMask::ALL);
         reader.snapshot = previous_snapshot.unwrap_or_else(|| {
             snapshot::prefetch_first_read(snapshot, reader.get_scanned_columns(), || reader.predict_first_read());
-            snapshot::resolve_for_scan(table, snapshot)
+            snapshot::resolve_for_storage(table, self.layout.id, snapshot)
         });
         if let Some(index) = &self.index {
             snapshot::check_existence(relation::open_relation(index.oid).as_ptr(), reader.snapshot.lsn);

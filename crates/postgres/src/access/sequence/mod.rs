@@ -12,6 +12,7 @@ mod keys;
 mod lock_order;
 mod ordered;
 mod page;
+mod past_state;
 mod ranges;
 mod scans;
 mod unchecked;
@@ -46,6 +47,7 @@ use crate::pg::local::BackendLocal;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::{OpenRelation, get_form, has_new_storage, store};
+use crate::transaction::snapshot;
 
 const REFILL_LOCK_PURPOSE: u32 = 1;
 
@@ -195,6 +197,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         if pg_sys::XactReadOnly {
             pg_sys::PreventCommandIfReadOnly(c"nextval()".as_ptr());
         }
+        snapshot::check_writable();
         invalidate_cluster_state();
         scans::invalidate_scanned_pages();
         let (id, (definition, cache_size)) = (get_sequence_id(sequence.0), get_definition(sequence.0));
@@ -298,6 +301,9 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
     let (relation, has_flag) = (open_argument(call), (*call).nargs == 3);
     let state =
         SequenceState { last_value: get_argument(call, 1) as i64, is_called: !has_flag || get_argument(call, 2) != 0 };
+    if is_shared(relation.0) {
+        snapshot::check_writable();
+    }
     prepare_side_effect(SideEffect::Ordered);
     // The original checks privileges and bounds, and writes only the local page.
     call_original(if has_flag { pg_sys::F_SETVAL_REGCLASS_INT8_BOOL } else { pg_sys::F_SETVAL_REGCLASS_INT8 }, call);
@@ -331,6 +337,9 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
 unsafe extern "C-unwind" fn inspect_state(call: FunctionCallInfo) -> Datum {
     if let Some(sequence) = OpenRelation::try_open((get_argument(call, 0) as u32).into(), pg_sys::AccessShareLock) {
         refresh_page(sequence.0);
+        if let Some(result) = past_state::try_inspect_state(call, sequence.0) {
+            return result;
+        }
     }
     call_original((*(*call).flinfo).fn_oid.into(), call)
 }

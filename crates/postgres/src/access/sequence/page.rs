@@ -4,11 +4,13 @@
 //! copy of the log's state, refreshed before PostgreSQL reads it.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use pgrx::pg_sys::{self, Datum};
 use waterline_ipc::block_on;
 use waterline_transaction::sequence::{SequenceStates, SequenceStatesVersion};
 use waterline_types::record::SequenceState;
+use waterline_types::{Lsn, SequenceId};
 
 use super::{get_sequence_id, is_shared};
 use crate::ddl::locks::get_cluster_lock_count;
@@ -34,6 +36,8 @@ struct ClusterState {
     /// The start of the client's message, and the counts of row locks and of cluster locks.
     context: (pg_sys::TimestampTz, u64, u64),
     sequences: SequenceStates,
+    /// A position, and the states of `find_replaced_state` for it.
+    replaced_states: Option<(Lsn, BTreeMap<SequenceId, SequenceState>)>,
 }
 
 /// Lets a query of `pg_sequences` read all sequences with one request. It serves each sequence once, and no later
@@ -84,6 +88,18 @@ pub unsafe fn read_page(sequence: pg_sys::Relation) -> SequenceState {
     with_page(sequence, |data, _| SequenceState { last_value: data.last_value, is_called: data.is_called })
 }
 
+/// Must follow `refresh_page`. Returns the state that `id` had at `lsn`, if it was set or replaced before that call.
+pub unsafe fn find_replaced_state(id: SequenceId, lsn: Lsn) -> Option<SequenceState> {
+    let mut cluster_state = CLUSTER_STATE.take();
+    let cached_states = cluster_state.as_mut().and_then(|state| state.replaced_states.take());
+    let (_, states) = cached_states
+        .filter(|&(cached_lsn, _)| cached_lsn == lsn)
+        .unwrap_or_else(|| (lsn, store::run_separately(|storage| block_on(storage.fetch_replaced_sequences(lsn)))));
+    let state = states.get(&id).copied();
+    CLUSTER_STATE.replace(cluster_state.map(|each| ClusterState { replaced_states: Some((lsn, states)), ..each }));
+    state
+}
+
 /// Returns the log's state, if the sequence is shared.
 pub unsafe fn refresh_page(sequence: pg_sys::Relation) -> Option<SequenceState> {
     if !is_shared(sequence) {
@@ -99,7 +115,8 @@ pub unsafe fn refresh_page(sequence: pg_sys::Relation) -> Option<SequenceState> 
     let is_current = |state: &ClusterState| state.context == context && state.sequences.states.contains_key(&id);
     let mut cluster_state = CLUSTER_STATE.take().filter(is_current).unwrap_or_else(|| {
         super::ordered::return_unused_values();
-        ClusterState { context, sequences: store::run_separately(|storage| block_on(storage.fetch_sequence_states())) }
+        let sequences = store::run_separately(|storage| block_on(storage.fetch_sequence_states()));
+        ClusterState { context, sequences, replaced_states: None }
     });
     let Some(state) = cluster_state.sequences.states.remove(&id) else { super::raise_dropped(sequence) };
     let version = cluster_state.sequences.version;

@@ -21,6 +21,7 @@ pub(super) fn invalidate_scanned_pages() {
 
 pub(super) unsafe fn refresh_scanned_page(sequence: pg_sys::Relation) {
     super::refresh_page(sequence);
+    super::past_state::check_scan(sequence);
     REFRESHED_OIDS.borrow_mut().insert((*sequence).rd_id.into());
 }
 

@@ -28,6 +28,7 @@ use crate::session::pool::interrupts::with_statement_timeout;
 use crate::transaction;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
 use crate::transaction::catalog::store::{self, Storage};
+use crate::transaction::waits::epochs;
 
 /// The OID and the C symbol of each function. The symbol says what the function does.
 const FUNCTIONS: [(u32, &CStr); 21] = [
@@ -69,10 +70,10 @@ struct Session {
 
 static ORIGINALS: BackendLocal<RefCell<Vec<BuiltinFunction>>> = BackendLocal::new(RefCell::new(Vec::new()));
 static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
-/// Whether the current transaction has run a query, and whether it has called an unlock function.
-static HAS_RUN_QUERY: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-static HAS_UNLOCKED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// Why the locks were lost, if the current transaction has released one after writing under it.
+/// The number of queries that the current transaction has run, without those that called an unlock function.
+static QUERY_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+static IS_LAST_QUERY_COUNTED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// Why the locks were lost, if the current transaction has released one after reading or writing under it.
 static LOSS_ERROR: BackendLocal<RefCell<Option<Error>>> = BackendLocal::new(RefCell::new(None));
 
 pub fn install_hooks() {
@@ -151,7 +152,7 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     // The waits of earlier inserts must precede this lock or its release.
     prepare_side_effect(SideEffect::Permanent);
     if name.contains("_unlock") {
-        HAS_UNLOCKED.set(true);
+        QUERY_COUNT.set(QUERY_COUNT.get() - u64::from(IS_LAST_QUERY_COUNTED.take()));
         check_locks_before_release();
         let result = call_guarded!(original(call));
         release_unheld_locks();
@@ -212,12 +213,13 @@ pub(super) fn holds_lock() -> bool {
 
 #[inline]
 pub fn record_query() {
-    HAS_RUN_QUERY.set(true);
+    QUERY_COUNT.set(QUERY_COUNT.get() + 1);
+    IS_LAST_QUERY_COUNTED.set(true);
 }
 
 pub fn end_transaction() {
-    HAS_RUN_QUERY.set(false);
-    HAS_UNLOCKED.set(false);
+    QUERY_COUNT.set(0);
+    IS_LAST_QUERY_COUNTED.set(false);
     LOSS_ERROR.take();
 }
 
@@ -225,12 +227,17 @@ fn has_writes() -> bool {
     transaction::with_active(|transaction| transaction.has_writes()) == Some(true)
 }
 
-/// The commit proves only the locks that remain, so those that protected the writes so far are checked here.
+/// Returns false if the transaction has only released locks, which must succeed after their loss.
+fn may_rely_on_locks() -> bool {
+    QUERY_COUNT.get() > 0 || has_writes() || epochs::has_used_position()
+}
+
+/// The commit proves only the locks that remain, so those that protected the reads and writes so far are checked here.
 unsafe fn check_locks_before_release() {
     if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
         && !locks.is_empty()
         // DDL writes to storage only at its commit.
-        && (has_writes() || capture::may_have_changes())
+        && (may_rely_on_locks() || capture::may_have_changes())
         && let Err(error) = block_on(storage.get_lock_dependency(collect_shards(locks)))
     {
         LOSS_ERROR.replace(Some(error));
@@ -247,12 +254,12 @@ fn raise_lost_locks(error: Error) -> ! {
 /// Makes the commit fail if a failover takes the session's locks before it. Releasing them one by one must still succeed.
 #[inline]
 pub unsafe fn require_held_locks() {
-    if let Some(error) = LOSS_ERROR.take().filter(|_| has_writes()) {
+    if let Some(error) = LOSS_ERROR.take() {
         raise_lost_locks(error);
     }
     if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
         && !locks.is_empty()
-        && (has_writes() || HAS_RUN_QUERY.get() && !HAS_UNLOCKED.get())
+        && may_rely_on_locks()
     {
         let mut fetch_proof = || block_on(storage.get_lock_dependency(collect_shards(locks)));
         // Without writes, the proof only validates the statement's result.

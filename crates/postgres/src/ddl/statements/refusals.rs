@@ -3,9 +3,11 @@
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag};
 
+use super::adaptations::find_shared_relation;
 use crate::pg::error::raise_unsupported;
 use crate::pg::ffi::{call_guarded, iter_attribute_numbers, iter_pointers};
 use crate::transaction::catalog::{FIRST_USER_OID, to_string};
+use crate::transaction::snapshot;
 
 const LARGE_OBJECT: u32 = 2613;
 const LARGE_OBJECT_METADATA: u32 = 2995;
@@ -79,6 +81,14 @@ pub unsafe fn check_statement(statement: *mut pg_sys::Node) {
         }
         NodeTag::T_CreateSubscriptionStmt => refuse_replication(),
         NodeTag::T_CreateTableSpaceStmt => raise_unsupported("CREATE TABLESPACE", "Waterline places data by itself."),
+        // These replace the current rows, even if they insert none.
+        NodeTag::T_RefreshMatViewStmt => snapshot::check_writable(),
+        NodeTag::T_TruncateStmt
+            if iter_pointers::<pg_sys::RangeVar>((*statement.cast::<pg_sys::TruncateStmt>()).relations)
+                .any(|name| find_shared_relation(name).is_some()) =>
+        {
+            snapshot::check_writable()
+        }
         _ => {}
     }
 }

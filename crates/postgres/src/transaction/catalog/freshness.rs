@@ -34,6 +34,7 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The position at the start of the block that the current transaction continues.
 static RESUMED_CATALOG_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
+static HAS_IMPORTED_SNAPSHOT: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 /// All zeros is the initial state.
 pub struct CatalogLeaseState {
@@ -176,6 +177,12 @@ pub fn set_resumed_catalog_lsn(lsn: Option<Lsn>) {
     RESUMED_CATALOG_LSN.set(lsn);
 }
 
+/// A transaction that has imported a snapshot relies on the table locks of the exporter, which end when the node misses a
+/// change. It may never commit, as in a parallel pg_dump, so its statements fail from then on.
+pub fn set_has_imported_snapshot(has_imported_snapshot: bool) {
+    HAS_IMPORTED_SNAPSHOT.set(has_imported_snapshot);
+}
+
 /// Returns the position that was confirmed when the current transaction began.
 #[inline]
 pub fn get_transaction_catalog_lsn() -> Lsn {
@@ -247,5 +254,13 @@ pub unsafe fn check_statement_catalog() {
     if let Some(missed_lsn) = find_change_missed_by_statement() {
         Report::new("40001", format!("the statement began before this node had the schema change at LSN {missed_lsn}"))
             .raise();
+    }
+    if HAS_IMPORTED_SNAPSHOT.get()
+        && let Some(missed_lsn) = find_missed_change()
+    {
+        let message = format!(
+            "the imported snapshot is invalid: this compute node missed the table lock or schema change at LSN {missed_lsn}"
+        );
+        Report::new("40001", message).raise();
     }
 }

@@ -12,11 +12,32 @@ use pgrx::pg_sys::{self, FormData_pg_attribute, FormData_pg_class, FormData_pg_e
 use waterline_types::{Lsn, TableId};
 
 use self::rows::PastCatalog;
+use super::snapshot;
+use super::waits::epochs;
 use crate::access::{relation, table};
 use crate::ddl::locks::dependencies::{add_nested_types, list_nested_types};
 use crate::pg::ffi::{get_attributes, with_temporary_context};
 use crate::pg::settings;
 use crate::transaction::catalog::{self, get_form, has_new_storage};
+
+/// Returns the position of the session's queries or of a nested query, if it is fixed and the schema has changed since.
+#[inline]
+pub unsafe fn get_past_lsn() -> Option<Lsn> {
+    let is_past = |lsn: &Lsn| *lsn < crate::ddl::get_schema_lsn();
+    match snapshot::get_fixed_lsn().or_else(|| super::parallel::get_position()) {
+        Some(lsn) => Some(lsn).filter(is_past),
+        None if snapshot::is_in_nested_query() => snapshot::find_active_position().filter(is_past),
+        None => None,
+    }
+}
+
+/// Returns whether a READ COMMITTED query that is planned now may run under a snapshot from before a schema change. A function
+/// keeps its plans, and an enclosing query or an open cursor can call it under any snapshot of the transaction.
+#[inline]
+pub unsafe fn may_plan_for_past_statement() -> bool {
+    let lsn = if snapshot::QUERY_DEPTH.get() > 0 { epochs::find_first_lsn() } else { snapshot::find_active_position() };
+    lsn.is_some_and(|lsn| lsn < crate::ddl::get_schema_lsn())
+}
 
 /// Returns the storage that a table or a complete index had at `lsn`.
 pub unsafe fn find_storage_at(relation: pg_sys::Oid, lsn: Lsn) -> Option<TableId> {
@@ -47,9 +68,15 @@ pub unsafe fn exists_at(relation: Relation, lsn: Lsn) -> bool {
     let is_current = match has_new_storage(relation) {
         true if table::is_built_above(relation::get_storage_id(relation), lsn) => return false,
         true => settings::get_read_lsn().is_none(),
-        false => lsn >= crate::ddl::get_schema_lsn() && relation::get_past_lsn().is_none(),
+        false => lsn >= crate::ddl::get_schema_lsn() && get_past_lsn().is_none(),
     };
     is_current || has_storage_of_position(relation, lsn)
+}
+
+/// Returns whether `id` is the storage of `table` for which `exists_at` answers.
+#[inline]
+pub unsafe fn is_chosen_storage(table: Relation, id: TableId) -> bool {
+    get_past_lsn().is_none() && id == relation::get_storage_id(table) || id == relation::get_layout(table).id
 }
 
 #[cold]

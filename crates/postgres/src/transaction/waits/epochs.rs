@@ -127,6 +127,16 @@ pub fn find_position(epoch: Epoch) -> Option<EpochPosition> {
     epochs.positions.get(epochs.find_index(epoch)).copied()
 }
 
+/// Returns the lowest position of the transaction's snapshots.
+pub fn find_first_lsn() -> Option<Lsn> {
+    EPOCHS.borrow().positions.first().map(|position| position.lsn)
+}
+
+/// Returns whether a snapshot of a statement has read in this transaction.
+pub fn has_used_position() -> bool {
+    EPOCHS.borrow().positions.iter().any(|position| position.is_used)
+}
+
 /// Returns the position at which `epoch` reads from now on: that of its wait, or else `current_lsn`.
 pub fn use_position(epoch: Epoch, current_lsn: Lsn) -> Lsn {
     let epochs = &mut *EPOCHS.borrow_mut();
