@@ -11,7 +11,7 @@ from harness.stock_postgres import run_stock_postgres
 
 XFAIL_REASON = (
     "other: If a shared advisory request queues behind an exclusive one of the same node, which waits for a holder on "
-    "another, a cycle through that queue and a row lock gives 40P01, where PostgreSQL reorders the queue and fails nothing."
+    "another, a cycle through that queue and a row lock gives 40P01, where PostgreSQL reorders the queue."
 )
 UPDATE = "UPDATE jobs SET run_count = run_count + 1 WHERE id = 1"
 WAIT_QUERY = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND pid = %s"
