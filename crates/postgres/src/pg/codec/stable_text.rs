@@ -15,7 +15,7 @@ use crate::pg::builtin::{BuiltinFunction, replace_function};
 use crate::pg::error::{OrRaise, raise_error};
 use crate::pg::ffi::allocate_zeroed;
 use crate::pg::local::BackendLocal;
-use crate::session::pool::plan_cache::check_time_literal;
+use crate::session::pool::plan_cache::{check_time_literal, record_unstable_input};
 
 /// From `datatype/timestamp.h`.
 const END_TIMESTAMP: i64 = 9_223_371_331_200_000_000;
@@ -49,7 +49,7 @@ macro_rules! list_replacements {
 
 pub fn install_hooks() {
     let replacements = list_replacements![
-        F_DOMAIN_IN domain_in => parse_domain_value,
+        F_DOMAIN_IN domain_in => parse_domain_value | record_unstable_input,
         F_ENUM_IN enum_in => parse_enum_value,
         F_TIMESTAMP_IN timestamp_in => parse_timestamp | check_time_literal,
         F_TIMESTAMPTZ_IN timestamptz_in => parse_timestamp_with_zone | check_time_literal,

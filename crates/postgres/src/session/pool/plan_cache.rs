@@ -13,8 +13,9 @@ use std::sync::atomic::Ordering;
 use pgrx::pg_sys::{Datum, FunctionCallInfo};
 use pgrx::{pg_guard, pg_sys};
 
+pub use super::literal_inputs::record_unstable_input;
 use super::plan_settings::{self, PlanSettings};
-use super::{function_cache, unprepared};
+use super::{function_cache, literal_inputs, unprepared};
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
 use crate::session;
@@ -48,9 +49,9 @@ macro_rules! list_time_parsers {
 
 /// Must run in the postmaster.
 pub fn replace_functions() {
-    session::replace_functions(&[(c"set_config_by_name", set_config)]);
+    session::replace_functions(&[(c"set_config_by_name", set_config), (c"timetz_in", read_time_with_zone)]);
     // `codec::stable_text` wraps the input functions of timestamps.
-    session::replace_functions(&list_time_parsers![date_in c"date_in", time_in c"time_in", timetz_in c"timetz_in"]);
+    session::replace_functions(&list_time_parsers![date_in c"date_in", time_in c"time_in"]);
 }
 
 pub unsafe fn install_hooks() {
@@ -145,6 +146,13 @@ unsafe extern "C-unwind" fn set_config(call: FunctionCallInfo) -> Datum {
     result
 }
 
+#[pg_guard]
+unsafe extern "C-unwind" fn read_time_with_zone(call: FunctionCallInfo) -> Datum {
+    check_time_literal(call);
+    record_unstable_input(call);
+    pg_sys::timetz_in(call)
+}
+
 /// Must run for each call of the input function of a date or time.
 #[inline]
 pub unsafe fn check_time_literal(call: FunctionCallInfo) {
@@ -166,6 +174,9 @@ unsafe extern "C-unwind" fn observe_analysis(
     unprepared::resolve_stub((*state).p_sourcetext, query, || {
         super::check_changed_settings();
         super::prepare_analyzed_query(&*query);
+        if literal_inputs::has_unstable_literal(query) {
+            mark_private();
+        }
         if let Some(hook) = NEXT_HOOK.get() {
             call_guarded!(hook(state, query, jumble_state));
         }

@@ -76,7 +76,10 @@ pub unsafe fn install_hooks() {
     let executor_caches = [AGGFNOID, AUTHMEMROLEMEM, AUTHOID, CONSTROID, DATABASEOID, PROCOID, TYPEOID];
     let analysis_caches =
         [AMOPOPID, CASTSOURCETARGET, CLAOID, COLLOID, ENUMOID, NAMESPACEOID, OPEROID, TSCONFIGOID, TSDICTOID];
-    for cache in executor_caches.into_iter().chain(analysis_caches).chain([STATRELATTINH]) {
+    // PostgreSQL has too few callback slots for every cache. Any other catalog that a plan depends on changes only together with
+    // one of these, or with an invalidation of a relation.
+    let planning_caches = [AMPROCNUM, STATRELATTINH, TSCONFIGMAP];
+    for cache in executor_caches.into_iter().chain(analysis_caches).chain(planning_caches) {
         pg_sys::CacheRegisterSyscacheCallback(cache as c_int, Some(invalidate_object), Datum::null());
     }
 }

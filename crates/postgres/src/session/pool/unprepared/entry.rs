@@ -9,8 +9,8 @@ use pgrx::pg_sys::{self, CachedPlan, CachedPlanSource, NodeTag, Oid, Query};
 use super::folding::{self, Folding};
 use super::lexer::Literal;
 use super::literals::LiteralParameters;
-use super::selectivity;
 use super::trees::{is_shallow, list_plan_nodes, visit_nodes};
+use super::{planner_effects, selectivity};
 use crate::access::relation;
 use crate::access::scan::suppress_planner_error;
 use crate::pg::ffi;
@@ -134,7 +134,9 @@ impl Entry {
     /// Builds the generic plan, and keeps it if it is right and good for all values. The caller must hold `locks`.
     pub unsafe fn try_generic_plan(&self) {
         self.generic_plan.get_or_init(|| {
-            (!has_children(&self.locks) && !folding::has_immutable_procedure(self.get_query()?)).then_some(())?;
+            let query = self.get_query().filter(|_| !has_children(&self.locks))?;
+            (!folding::has_immutable_procedure(query) && !planner_effects::has_evaluated_estimate(query))
+                .then_some(())?;
             // Planning without the values can fail where planning with them succeeds.
             suppress_planner_error(|| self.build_generic_plan())
         });
@@ -151,6 +153,7 @@ impl Entry {
             let nodes =
                 list_plan_nodes(statement).filter(|_| !statement.transientPlan && !has_children(&generic.locks))?;
             nodes.iter().all(|node| selectivity::is_independent_of_values(statement, node)).then_some(())?;
+            (!planner_effects::has_removed_call(self.get_query()?, &nodes)).then_some(())?;
             generic.folding = Folding::analyze(&nodes)?;
             Some(generic)
         });

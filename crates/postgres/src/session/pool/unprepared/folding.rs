@@ -34,7 +34,7 @@ struct Analysis {
     accepts_null: bool,
 }
 
-unsafe fn is_foldable(expression: *mut Node) -> bool {
+pub unsafe fn is_foldable(expression: *mut Node) -> bool {
     use NodeTag::{T_CaseWhen, T_CoerceToDomain, T_CollateExpr, T_Const, T_List, T_NamedArgExpr, T_Param};
     if let Some(coercion) = pgrx::is_a(expression, NodeTag::T_ArrayCoerceExpr).then_some(expression) {
         return is_foldable((*coercion.cast::<pg_sys::ArrayCoerceExpr>()).arg.cast())
@@ -100,6 +100,31 @@ unsafe fn may_compute_null(expression: *mut Node) -> bool {
     may_be_null
 }
 
+/// Returns whether a generic plan may evaluate the foldable `expression` for each row. That holds for the built-in operators and
+/// casts, which are cheap and send no notice.
+unsafe fn can_repeat_calls(expression: *mut Node) -> bool {
+    use pg_sys::CoercionForm::{COERCE_EXPLICIT_CAST, COERCE_IMPLICIT_CAST};
+    let is_built_in = |object: Oid| object.to_u32() < pg_sys::FirstNormalObjectId;
+    let mut can_repeat = true;
+    visit_nodes(expression, &mut |node| {
+        can_repeat &= match (*node).type_ {
+            NodeTag::T_FuncExpr => {
+                let call = &*node.cast::<pg_sys::FuncExpr>();
+                is_built_in(call.funcid) && matches!(call.funcformat, COERCE_EXPLICIT_CAST | COERCE_IMPLICIT_CAST)
+            }
+            NodeTag::T_OpExpr | NodeTag::T_DistinctExpr | NodeTag::T_NullIfExpr => {
+                is_built_in((*node.cast::<pg_sys::OpExpr>()).opno)
+            }
+            NodeTag::T_ScalarArrayOpExpr => is_built_in((*node.cast::<pg_sys::ScalarArrayOpExpr>()).opno),
+            NodeTag::T_CoerceViaIO => {
+                Some(pg_sys::exprType(node)).is_some_and(|oid| is_built_in(oid) && oid != pg_sys::TSQUERYOID)
+            }
+            _ => true,
+        }
+    });
+    can_repeat
+}
+
 /// Returns whether a foldable argument of `node` decides if another one is evaluated.
 unsafe fn has_foldable_condition(node: *mut Node) -> bool {
     let list_nodes = |list| Vec::from_iter(ffi::iter_pointers::<Node>(list));
@@ -136,7 +161,7 @@ unsafe extern "C-unwind" fn needs_values(node: *mut Node, context: *mut c_void) 
     let (Some(&Node { type_: tag }), analysis) = (node.as_ref(), context.cast::<Analysis>()) else { return false };
     if (tag == T_Param || is_scalar_expression(tag)) && is_foldable(node) {
         (*analysis).add_foldable_expression(node);
-        return !(*analysis).accepts_null && may_compute_null(node);
+        return !can_repeat_calls(node) || (!(*analysis).accepts_null && may_compute_null(node));
     }
     let accepts_null = (*analysis).accepts_null;
     (*analysis).accepts_null = match tag {

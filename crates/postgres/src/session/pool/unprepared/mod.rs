@@ -6,13 +6,14 @@
 //!
 //! **Invariant.** A statement has the result, errors and notices that a new analysis and plan would give it. Every stub passes
 //! `resolve_stub`. [`store`] decides whether an analysis is current, [`literals`] which values it is independent of, and
-//! [`folding`] and [`selectivity`] whether the plan is too.
+//! [`folding`], [`planner_effects`] and [`selectivity`] whether the plan is too.
 
 mod alias;
 mod entry;
 mod folding;
 mod literals;
 mod messages;
+mod planner_effects;
 mod selectivity;
 mod store;
 mod trees;
@@ -32,6 +33,7 @@ use waterline_ipc::lexer;
 use self::entry::Entry;
 pub use self::messages::STUB_PREFIX;
 use self::messages::{Form, Statement};
+pub use self::trees::{is_shallow, visit_nodes};
 use crate::access::relation;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;

@@ -19,7 +19,7 @@ const MAX_SKEW_FACTOR: f32 = 4.0;
 /// `MIN_ARRAY_SIZE_FOR_HASHED_SAOP` in `optimizer/util/clauses.c`.
 const MIN_HASHED_LIST_LENGTH: usize = 9;
 
-unsafe fn has_parameter<T>(expression: *mut T) -> bool {
+pub unsafe fn has_parameter<T>(expression: *mut T) -> bool {
     let mut is_found = false;
     visit_nodes(expression.cast(), &mut |node| {
         is_found |= (*node).type_ == NodeTag::T_Param
