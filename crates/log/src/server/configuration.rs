@@ -31,11 +31,12 @@ pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> N
     }
 }
 
-pub(super) fn build_storage_options(options: &NodeOptions) -> StorageOptions {
+pub(super) fn build_storage_options(config: &ClusterConfig, options: &NodeOptions) -> StorageOptions {
     StorageOptions {
         segment_bytes: options.disk_budget.get_segment_bytes(),
         max_spare_count: options.disk_budget.get_max_spare_count(),
-        can_drop_damaged_entries: options.consensus.initial_members.len() > 1,
+        // Any standby may have become a member. The storage itself knows the entries that a sole member wrote.
+        can_drop_damaged_entries: config.iter_nodes(Role::Log).count() > 1,
     }
 }
 
