@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     PublicKeyData,
@@ -19,7 +19,7 @@ use rustls::server::ParsedCertificate;
 use time::{Duration, OffsetDateTime};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::config::{TlsConfig, split_address};
-use x509_parser::parse_x509_certificate;
+use x509_parser::prelude::{X509Certificate, X509Error, parse_x509_certificate};
 
 use crate::config_file::write_private_file;
 
@@ -51,6 +51,13 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     Ok(certificates)
 }
 
+/// Every generated authority has the same subject, so only its key tells it from its successor.
+fn is_issuer(candidate: &X509Certificate, certificate: &X509Certificate) -> bool {
+    let is_unverifiable = |error| error == X509Error::SignatureUnsupportedAlgorithm;
+    candidate.subject() == certificate.issuer()
+        && certificate.verify_signature(Some(candidate.public_key())).err().is_none_or(is_unverifiable)
+}
+
 /// Returns when the node's certificate or one of its issuers expires, in seconds since the Unix epoch. libpq also checks
 /// the validity of the authority, which rustls ignores.
 pub fn get_expiry_time(tls: &TlsConfig) -> Result<i64> {
@@ -58,7 +65,7 @@ pub fn get_expiry_time(tls: &TlsConfig) -> Result<i64> {
     let certificates = encoded.iter().map(|bytes| Ok(parse_x509_certificate(bytes)?.1)).collect::<Result<Vec<_>>>()?;
     // While an authority is renewed, the file may have both of its certificates.
     let chain = std::iter::successors(certificates.first(), |certificate| {
-        let issuers = certificates.iter().filter(|other| other.subject() == certificate.issuer());
+        let issuers = certificates.iter().filter(|other| is_issuer(other, certificate));
         issuers.max_by_key(|issuer| issuer.validity().not_after)
     });
     let times = chain.take(certificates.len()).map(|certificate| certificate.validity().not_after.timestamp());
@@ -135,14 +142,13 @@ fn load_or_create_authority(certificate_path: &Path, key_path: &Path) -> Result<
             format!("cannot read {}, the key of the existing CA {}", key_path.display(), certificate_path.display())
         })?;
         let key = KeyPair::from_pem(&key_pem)?;
-        ensure!(
-            parse_x509_certificate(&load_certificates(certificate_path)?[0])?.1.public_key().raw
-                == key.subject_public_key_info(),
-            "{} is not the key of the CA {}",
-            key_path.display(),
-            certificate_path.display()
-        );
-        return Ok(Issuer::from_ca_cert_pem(&fs::read_to_string(certificate_path)?, key)?);
+        // During a rotation the file has several authorities.
+        for certificate in load_certificates(certificate_path)? {
+            if parse_x509_certificate(&certificate)?.1.public_key().raw == key.subject_public_key_info() {
+                return Ok(Issuer::from_ca_cert_der(&certificate, key)?);
+            }
+        }
+        bail!("{} is not the key of the CA {}", key_path.display(), certificate_path.display());
     }
     ensure!(
         !key_path.exists(),

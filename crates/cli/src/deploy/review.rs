@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use waterline_protocol::config::is_remote_http_url;
-use waterline_protocol::transport::Transport;
+use waterline_protocol::transport::{Transport, verify_certificate};
 use waterline_protocol::{ClusterConfig, Role};
 
 use super::PLACEHOLDER_PREFIX;
@@ -34,6 +34,7 @@ fn review_certificate(config: &ClusterConfig) -> Result<Vec<String>> {
     let describe_host =
         |host| format!("tls.certificate is not valid for {host}; run `waterline config certificates` for that machine");
     let mut warnings: Vec<_> = unnamed_hosts.map(describe_host).collect();
+    warnings.extend(verify_certificate(tls).err().map(|error| error.message));
     if !is_client_bundle_current(config, &tls.ca_certificate)? {
         warnings.push(
             "client-bundle.pem lacks object_store.ca_certificate, so DuckDB cannot read the bucket; \

@@ -15,6 +15,8 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::NodeContext;
 use waterline_protocol::authorization::parse_authorization;
+use waterline_protocol::reloader::reload_all;
+use waterline_protocol::transport::verify_certificate;
 use waterline_protocol::transport::{AcceptedStream, StreamListener, Transport};
 
 use crate::deploy::certificates::get_expiry_time;
@@ -63,6 +65,7 @@ async fn run_upkeep(AdminState { context, metrics }: AdminState) {
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
         metrics.run_upkeep();
+        reload_all();
         gauge!(CONFIG_INVALID_METRIC).set(f64::from(has_invalid_files(&context)));
         if let Some(Ok(expiry_time)) = context.config.tls.as_ref().map(get_expiry_time) {
             gauge!(CERTIFICATE_EXPIRY_METRIC).set(expiry_time as f64);
@@ -74,6 +77,7 @@ async fn run_upkeep(AdminState { context, metrics }: AdminState) {
 fn has_invalid_files(context: &NodeContext) -> bool {
     context.config_path.as_ref().is_some_and(|path| ClusterConfig::load(path).is_err())
         || Transport::new(&context.config).is_err()
+        || context.config.tls.as_ref().is_some_and(|files| verify_certificate(files).is_err())
 }
 
 fn create_router(state: AdminState) -> Router {

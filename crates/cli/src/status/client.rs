@@ -8,7 +8,6 @@ use futures::future::join_all;
 use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
 use waterline_columnar::get_root_uri;
-use waterline_protocol::config::Secret;
 use waterline_protocol::log_client::list_bound_histories;
 use waterline_protocol::node::NodeStatus;
 use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
@@ -59,7 +58,7 @@ impl NodeReport {
 pub struct StatusClient {
     http_client: reqwest::Client,
     scheme: &'static str,
-    secret: Secret,
+    config: ClusterConfig,
 }
 
 impl StatusClient {
@@ -71,8 +70,7 @@ impl StatusClient {
             certificates = reqwest::Certificate::from_pem_bundle(&pem)?;
         }
         let builder = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).tls_certs_only(certificates);
-        let secret = config.credentials.cluster_secret.clone();
-        Ok(Self { http_client: builder.build()?, scheme: config.get_http_scheme(), secret })
+        Ok(Self { http_client: builder.build()?, scheme: config.get_http_scheme(), config: config.clone() })
     }
 
     /// Returns one entry per node, `None` if the node does not answer.
@@ -82,7 +80,8 @@ impl StatusClient {
 
     pub async fn fetch_report(&self, node: &NodeConfig) -> Result<NodeReport> {
         let request = self.http_client.get(format!("{}://{}/status", self.scheme, node.admin_address));
-        let response = request.bearer_auth(self.secret.encode_token()).send().await?;
+        let token = self.config.with_current(|config| config.credentials.cluster_secret.encode_token());
+        let response = request.bearer_auth(token).send().await?;
         ensure!(response.status() != StatusCode::UNAUTHORIZED, "it has another credentials.cluster_secret");
         let report: NodeReport = response.json().await?;
         ensure!(report.process.node == node.name, "{} has its admin_address", report.process.node);

@@ -3,7 +3,6 @@
 //! The caller sends the versions that its build supports, and the reply is the highest that both builds support. A
 //! connection serves requests only while that is at least the cluster version. Both frames may gain trailing fields.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,14 +11,14 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
-use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::{TlsAcceptor, TlsConnector, rustls};
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use waterline_types::versions::{VersionRange, get_supported_versions};
 use waterline_types::{ClusterId, ClusterVersion, Error, ErrorKind, HistoryId, Result, error};
 
 use super::frame::{FrameReader, encode_frame};
-use crate::config::{RequestBatching, Secret, TlsConfig};
+use super::tls_files::{create_tls_reloader, load_tls};
+use crate::config::{RequestBatching, Secret};
 use crate::reloader::Reloader;
 use crate::{ClusterConfig, NodeConfig};
 
@@ -85,7 +84,7 @@ pub struct Transport {
 
 impl Transport {
     pub fn new(config: &ClusterConfig) -> Result<Self> {
-        let tls = config.tls.clone().map(|files| Reloader::new(move || load_tls(&files))).transpose()?.map(Arc::new);
+        let tls = config.tls.clone().map(|files| create_tls_reloader(files, load_tls)).transpose()?.map(Arc::new);
         Ok(Self {
             secrets: SecretSource::Config(Arc::new(config.clone())),
             tls,
@@ -295,34 +294,4 @@ async fn write_frame(stream: &mut Box<dyn Stream>, payload: &impl Serialize) -> 
     let frame = encode_frame(payload)?;
     stream.write_all(&frame).await?;
     Ok(stream.flush().await?)
-}
-
-fn convert_pem_error(path: &Path) -> impl Fn(pem::Error) -> Error {
-    move |cause| error!(InvalidInput, "cannot load {}: {cause}", path.display())
-}
-
-fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(convert_pem_error(path))
-}
-
-pub(super) fn load_tls(config: &TlsConfig) -> Result<(TlsConnector, TlsAcceptor)> {
-    let convert_error = |cause: rustls::Error| error!(InvalidInput, "invalid [tls] section: {cause}");
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut roots = rustls::RootCertStore::empty();
-    for certificate in load_certificates(&config.ca_certificate)? {
-        roots.add(certificate).map_err(convert_error)?;
-    }
-    let client = rustls::ClientConfig::builder_with_provider(provider.clone())
-        .with_safe_default_protocol_versions()
-        .map_err(convert_error)?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    let key = PrivateKeyDer::from_pem_file(&config.private_key).map_err(convert_pem_error(&config.private_key))?;
-    let server = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .map_err(convert_error)?
-        .with_no_client_auth()
-        .with_single_cert(load_certificates(&config.certificate)?, key)
-        .map_err(convert_error)?;
-    Ok((Arc::new(client).into(), Arc::new(server).into()))
 }

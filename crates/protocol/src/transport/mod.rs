@@ -11,6 +11,7 @@ mod handshake;
 mod peer;
 mod server;
 mod stream_listener;
+mod tls_files;
 
 pub use frame::{FlushPolicy, MAX_FRAME_BYTES};
 pub use handshake::{Transport, is_loopback_address};
@@ -19,6 +20,7 @@ pub use server::UntypedResponder;
 pub use server::{Listener, ReplyBatch, Responder, serve_stream};
 #[doc(hidden)]
 pub use stream_listener::{AcceptedStream, StreamListener};
+pub use tls_files::{create_tls_reloader, verify_certificate};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

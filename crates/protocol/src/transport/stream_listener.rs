@@ -13,7 +13,8 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use waterline_types::{Result, error};
 
-use super::handshake::{HANDSHAKE_TIMEOUT, load_tls};
+use super::handshake::HANDSHAKE_TIMEOUT;
+use super::tls_files::{create_tls_reloader, load_tls};
 use crate::config::TlsConfig;
 use crate::reloader::Reloader;
 
@@ -43,8 +44,8 @@ impl StreamListener {
         }
         let alpn_protocol = alpn_protocol.as_bytes().to_vec();
         let create_reloader = |files: TlsConfig| {
-            Reloader::new(move || -> Result<_> {
-                let mut config = (**load_tls(&files)?.1.config()).clone();
+            create_tls_reloader(files, move |files| -> Result<_> {
+                let mut config = (**load_tls(files)?.1.config()).clone();
                 config.alpn_protocols = vec![alpn_protocol.clone()];
                 Ok(TlsAcceptor::from(Arc::new(config)))
             })
