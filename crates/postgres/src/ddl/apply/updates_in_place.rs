@@ -10,6 +10,7 @@ use pgrx::pg_sys::{self, FormData_pg_class, Oid};
 use serde::{Deserialize, Serialize};
 
 use crate::ddl::statements::partitions::InheritanceForm;
+use crate::transaction::catalog::constraints::{CONSTRAINT, ConstraintForm};
 use crate::transaction::catalog::{
     self, CLASS, CLASS_OID_INDEX, FIRST_USER_OID, OpenRelation, RowChange, build_oid_key, get_form,
 };
@@ -65,7 +66,8 @@ pub fn clear_transaction_ids(class: &mut FormData_pg_class) {
 
 /// Sets the flag without which PostgreSQL would ignore each index, rule, trigger or child in `changes`, which are of one catalog.
 ///
-/// ANALYZE clears a flag on its own node, and DDL writes a `pg_class` row only if the flag is clear on its own node.
+/// ANALYZE clears a flag on its own node, and DDL writes a `pg_class` row only if the flag is clear on its own node. The
+/// cached knowledge that a domain has no constraint ends here too.
 pub unsafe fn set_hint_flags(changes: &[RowChange]) {
     let set_flags = |get_relation: &dyn Fn(pg_sys::HeapTuple) -> Oid, set_flag: fn(&mut FormData_pg_class)| {
         let tuples = changes.iter().filter(|change| !change.is_deleted).map(|change| change.to_tuple());
@@ -83,7 +85,20 @@ pub unsafe fn set_hint_flags(changes: &[RowChange]) {
         oid if oid == pg_sys::TriggerRelationId.to_u32() => {
             set_flags(&|row| get_form::<pg_sys::FormData_pg_trigger>(row).tgrelid, |class| class.relhastriggers = true)
         }
+        oid if oid == CONSTRAINT.to_u32() => {
+            changes.iter().filter(|change| !change.is_deleted).for_each(|change| invalidate_domain_plans(change))
+        }
         _ => {}
+    }
+}
+
+/// A plan omits the check of a domain without constraints. ALTER DOMAIN changes no row of `pg_type` for a new constraint, and
+/// sends that invalidation itself, which no other statement does for a system cache.
+unsafe fn invalidate_domain_plans(constraint: &RowChange) {
+    let domain = get_form::<ConstraintForm>(constraint.to_tuple()).contypid;
+    if let Some(tuple) = catalog::find_cached_row(pg_sys::SysCacheIdentifier::TYPEOID, domain) {
+        let types = catalog::OpenRelation::open(pg_sys::TypeRelationId, pg_sys::AccessShareLock);
+        pg_sys::CacheInvalidateHeapTuple(types.0, tuple, std::ptr::null_mut());
     }
 }
 

@@ -22,7 +22,7 @@ pub struct ConstraintForm {
     conenforced: bool,
     convalidated: bool,
     conrelid: Oid,
-    contypid: Oid,
+    pub contypid: Oid,
     conindid: Oid,
     conparentid: Oid,
     pub confrelid: Oid,
