@@ -29,7 +29,10 @@ def pin_orders(cluster: Cluster, database: str, later_sql: str) -> int:
         connection.execute("CREATE TABLE orders (id serial, amount int)")
         connection.execute(f"INSERT INTO orders (amount) SELECT generate_series(1, {ROW_COUNT})")
         pinned_lsn = int(cluster.run_command("pin create", database).split()[1])
+        # The newest manifest then has no state of the pin.
+        cluster.tier()
         connection.execute(later_sql)
+        cluster.tier()
     return pinned_lsn
 
 

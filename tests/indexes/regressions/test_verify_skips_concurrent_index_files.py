@@ -5,6 +5,7 @@ import re
 import pytest
 
 from harness import Cluster
+from upgrade.releases import CURRENT_RELEASE, NEXT_RELEASE, SIMULATION_VARIABLE
 
 SCHEMA = """
 CREATE TABLE orders (id int PRIMARY KEY, customer_id int);
@@ -42,3 +43,17 @@ def test_concurrently_built_index_is_checked(shared_cluster: Cluster, statements
 
 def test_plain_index_control(shared_cluster: Cluster) -> None:
     check_index_is_counted(shared_cluster, [CREATE_INDEX])
+
+
+def test_index_of_version_4_is_checked_after_upgrade(monkeypatch: pytest.MonkeyPatch, start_cluster) -> None:
+    monkeypatch.setenv(SIMULATION_VARIABLE, CURRENT_RELEASE)
+    cluster = start_cluster(computes=1, log_nodes=1, page_servers=1)
+    cluster.query(SCHEMA)
+    cluster.query(CREATE_CONCURRENTLY)
+    old_count = count_checked_indexes(cluster)
+    cluster.stop()
+    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
+    cluster.start()
+    cluster.run_command("upgrade finalize")
+    cluster.restart_node("compute-0")
+    assert count_checked_indexes(cluster) - old_count == 1

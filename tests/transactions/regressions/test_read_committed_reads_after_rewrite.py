@@ -16,6 +16,8 @@ CASES = {
         "ALTER TYPE tier RENAME VALUE 'basic' TO 'standard'",
     ),
 }
+COPY_PRICE_BODY = """DECLARE price int := length(pg_advisory_xact_lock(1)::text) + get_stable_price();
+    BEGIN INSERT INTO copies VALUES (price); END"""
 
 
 def charge_during_price_change(url: str, setup_sql: str, ddl: str) -> bytes | None:
@@ -48,3 +50,30 @@ def test_stock_postgres_control() -> None:
     with run_stock_postgres() as url:
         for setup_sql, ddl in CASES.values():
             assert charge_during_price_change(url, setup_sql, ddl) == b"10"
+
+
+def test_cached_plan_of_later_snapshot_keeps_position(shared_cluster: Cluster) -> None:
+    """A volatile caller first plans and runs the function's query for the new storage."""
+    price = run_behind_lock(
+        shared_cluster.get_postgres_url(),
+        setup_sql="""CREATE FUNCTION read_repeatedly() RETURNS int LANGUAGE plpgsql AS
+            'BEGIN FOR i IN 1..9 LOOP PERFORM get_stable_price(); END LOOP; RETURN 0; END'""",
+        lock_sql="SELECT FROM charges WHERE id = 1 FOR UPDATE",
+        statement="UPDATE charges SET amount = 1 WHERE id = 1 RETURNING read_repeatedly() + get_stable_price()",
+        holder_sql="UPDATE prices SET amount = 11; CLUSTER prices USING prices_pkey",
+    )
+    assert price in (b"10", b"40001")
+
+
+@pytest.mark.parametrize("statement", ["CALL copy_price()", f"DO '{COPY_PRICE_BODY}'"], ids=["call", "do"])
+def test_expression_of_procedure_keeps_position(shared_cluster: Cluster, statement: str) -> None:
+    """No query encloses the function's, since PL/pgSQL evaluates the expression directly."""
+    price = run_behind_lock(
+        shared_cluster.get_postgres_url(),
+        setup_sql=f"""CREATE TABLE copies (amount int);
+            CREATE PROCEDURE copy_price() LANGUAGE plpgsql AS '{COPY_PRICE_BODY}'""",
+        lock_sql="SELECT pg_advisory_xact_lock(1)",
+        statement=f"{statement}; TABLE copies",
+        holder_sql="UPDATE prices SET amount = 11; CLUSTER prices USING prices_pkey",
+    )
+    assert price == b"10"

@@ -96,10 +96,16 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
 /// The number of queries that are running inside one another. The executor's hooks set it.
 pub static QUERY_DEPTH: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
 
-/// A nested query may share a snapshot that had its position before the query locked its tables.
+/// A nested query may share a snapshot that had its position before the query locked its tables. In DO and CALL, an
+/// expression that is evaluated without a query can enclose one.
 #[inline]
-pub fn is_in_nested_query() -> bool {
-    QUERY_DEPTH.get() > 1
+pub unsafe fn is_in_nested_query() -> bool {
+    use pg_sys::CommandTag::{CMDTAG_CALL, CMDTAG_DO};
+    match QUERY_DEPTH.get() {
+        0 => false,
+        1 => pg_sys::ActivePortal.as_ref().is_some_and(|portal| matches!(portal.commandTag, CMDTAG_CALL | CMDTAG_DO)),
+        _ => true,
+    }
 }
 
 pub fn end_transaction() {
