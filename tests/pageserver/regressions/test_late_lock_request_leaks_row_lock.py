@@ -1,0 +1,41 @@
+"""A lock request that a partition delays beyond its transaction's end must not lock the row."""
+
+import time
+
+import pytest
+
+from harness import wait_until
+from harness.network import create_network
+from harness.oracle import run_statement
+from pageserver.regressions.test_stale_row_reservation_blocks_writers import count_owned_shards, find_lock_owner
+
+XFAIL_REASON = (
+    "hang: A lock request that a network partition delays beyond its transaction's rollback can still lock the row, "
+    "whose writers then wait without end."
+)
+
+
+@pytest.mark.timeout(180, func_only=True)
+@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
+def test_row_is_writable_after_the_partition(start_cluster) -> None:
+    cluster = start_cluster(page_servers=2)
+    with create_network(cluster) as network:
+        cluster.query("CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100)")
+        wait_until(lambda: min(count_owned_shards(cluster).values()) > 0, "shards on every page server")
+        owner = find_lock_owner(cluster, 1)
+        with cluster.connect_postgres(0, options="-c statement_timeout=60s") as connection:
+            connection.execute("BEGIN")
+            connection.execute("SELECT FROM accounts WHERE id = 1")
+            network.isolate_node(owner)
+            connection.execute("SELECT FROM accounts WHERE id = 1 FOR UPDATE")
+            connection.execute("ROLLBACK")
+        network.set_blocked_links([("compute-0", owner), (owner, "compute-0")])
+        wait_until(lambda: count_owned_shards(cluster).get(owner, 0) >= 100, "the return of the shards", 90)
+        time.sleep(3)
+        network.heal()
+        wait_until(cluster.is_healthy, "a healthy cluster", 60)
+        time.sleep(1)
+        with cluster.connect_postgres(1) as connection:
+            connection.execute("SET statement_timeout = '10s'")
+            outcome = run_statement(connection, "UPDATE accounts SET balance = 0 WHERE id = 1")
+            assert (outcome.sqlstate or outcome.status) == "UPDATE 1"

@@ -1,0 +1,30 @@
+"""ROLLBACK TO SAVEPOINT must release every row lock since the savepoint, also those of a large statement."""
+
+import pytest
+
+from harness import Cluster
+from harness.oracle import run_statement
+
+XFAIL_REASON = (
+    "hang: ROLLBACK TO SAVEPOINT keeps most row locks of a statement that locked more than about 50,000 rows on one "
+    "page server, if the transaction had locked rows of that table before the savepoint."
+)
+ROW_COUNT = 400_000
+
+
+@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
+def test_row_is_free_after_rollback_to_savepoint(cluster: Cluster) -> None:
+    with cluster.connect_postgres() as batch, cluster.connect_postgres() as other:
+        batch.execute("CREATE TABLE orders (id int PRIMARY KEY, total int)")
+        batch.execute(f"INSERT INTO orders SELECT id, 0 FROM generate_series(1, {ROW_COUNT}) AS id".encode())
+        for statement in (
+            "BEGIN",
+            "UPDATE orders SET total = 1 WHERE id <= 100",
+            "SAVEPOINT before_repricing",
+            "UPDATE orders SET total = 2 WHERE id > 100",
+            "ROLLBACK TO before_repricing",
+        ):
+            batch.execute(statement.encode())
+        other.execute("SET lock_timeout = '5s'")
+        outcome = run_statement(other, f"UPDATE orders SET total = 3 WHERE id = {ROW_COUNT // 2}")
+        assert (outcome.sqlstate or outcome.status) == "UPDATE 1"
