@@ -1,7 +1,8 @@
 # connection_limit_counts_one_node
 
 - **Found by:** Taken from the project's known issues.
-- **Symptom:** A role with CONNECTION LIMIT 1 can log in once on each compute node.
-- **Cause:** Each gateway counts its own sessions.
-- **Open:** No option was built. The documentation of a0916a8 says that the limit counts the clients of one node, so any count over the cluster would refuse connections of a deployment that follows it. One lock in storage for each session would also be lost in a failover, and asking the other nodes would make a login wait for a paused one.
-- **Test:** `tests/sessions/regressions/test_connection_limit_counts_one_node.py`.
+- **Symptom:** A role with CONNECTION LIMIT 1 could log in once on each compute node.
+- **Cause:** Each gateway counted its own sessions.
+- **Fix:** A login that has a limit registers its session, reads `pg_stat_activity` on the other nodes, and counts the sessions that began no later. Concurrent logins share a query. A lock in storage for each session was rejected, since it would miss the sessions that precede the limit. The sessions of a node that does not respond are not counted, so that its failure refuses no login.
+- **Cost:** Such a login waits for a `psql` and a backend on each other node; not measured. With a paused node, it can wait for 5 s in every 15 s. Logins without a limit are unchanged.
+- **Tests:** `tests/sessions/regressions/test_connection_limit_counts_one_node.py`.

@@ -11,13 +11,18 @@ from psycopg.conninfo import make_conninfo
 
 from harness import POSTGRES_BIN_DIRECTORY, Cluster, wait_until
 from harness.cluster import run_process
-from harness.migration import fetch_rows
+from harness.migration import create_migration, fetch_rows
+from harness.stock_postgres import run_stock_postgres
 
 CREATE_ROLE = "CREATE ROLE tenant LOGIN PASSWORD 'tenant'"
-# A file records a call from any process, also in a read-only transaction.
+# A file records a call from any process of a compute node, also in a read-only transaction.
 RECORDER = """
 CREATE FUNCTION public.record_call(name text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$
-BEGIN EXECUTE format('COPY (SELECT) TO %L', concat('{directory}/', name, '.', gen_random_uuid())); END $$;
+BEGIN
+    IF current_setting('waterline.node_name', true) IS NOT NULL THEN
+        EXECUTE format('COPY (SELECT) TO %L', concat('{directory}/', name, '.', gen_random_uuid()));
+    END IF;
+END $$;
 CREATE SCHEMA tenant AUTHORIZATION tenant
 """
 # Each definition has a call with constant arguments, which loading it can fold.
@@ -191,3 +196,28 @@ def test_background_workers(start_cluster, call_log: CallLog):
     call_log.take_sites()
     call_log.run_as_owner(cluster.get_postgres_url(), "DELETE FROM tenant.orders WHERE id = 1")
     wait_until(lambda: "statistics" in call_log.take_sites(), "the statistics worker")
+
+
+def test_load(cluster: Cluster, call_log: CallLog, tmp_path: Path):
+    create_tenant(cluster, call_log, row_count=0)
+    path = tmp_path / "orders.csv"
+    path.write_text("id,amount,quantity,lines\n1,10,1,{(1)}\n2,20,2,{(2)}\n")
+    # A load refuses a table with an enabled trigger.
+    call_log.run_as_owner(cluster.get_postgres_url(), "ALTER TABLE tenant.orders DISABLE TRIGGER trace_row")
+    cluster.run_command("load", "tenant.orders", path)
+    assert call_log.take_sites() >= INSERT_SITES | {"default"}
+
+
+def test_migration(cluster: Cluster, call_log: CallLog, tmp_path: Path):
+    cluster.query(CREATE_ROLE)
+    with run_stock_postgres("wal_level=logical") as server_url:
+        fetch_rows(server_url, CREATE_ROLE)
+        with create_migration(cluster, server_url, "shop", tmp_path) as migration:
+            call_log.create_schema(migration.source_url)
+            migration.start_migration()
+            assert call_log.take_sites("start") >= INSERT_SITES
+            fetch_rows(migration.source_url, INSERT_ROW.format(3))
+            migration.run_command("verify")
+            assert call_log.take_sites("verify") >= INSERT_SITES
+            migration.run_command("cutover")
+            call_log.take_sites("cutover")

@@ -217,6 +217,7 @@ impl Handshake<'_> {
         let connection = self.stream.describe_connection(self.client_address, protocol_version)?;
         let session =
             self.frontend.sessions.register_session(startup, connection, role, database, &catalog.settings)?;
+        Box::pin(self.frontend.sessions.check_cluster_limits(&session, role, database)).await?;
         Ok((session, catalog))
     }
 

@@ -16,13 +16,15 @@ use super::startup::PEER_ROLE;
 use super::stream::ConnectionInfo;
 use super::wire::ErrorResponse;
 use super::{Session, Signal, Startup};
+use crate::connection_limits::{ConnectionLimits, format_database_error, format_role_error};
 use crate::notifications::NotificationHub;
 
 pub struct Registry {
     max_session_count: usize,
     state: Mutex<State>,
     session_ended: Notify,
-    /// Is set before the first login.
+    /// These two are set before the first login.
+    pub(crate) connection_limits: OnceLock<ConnectionLimits>,
     pub(crate) notification_hub: OnceLock<&'static NotificationHub>,
 }
 
@@ -57,6 +59,7 @@ impl Registry {
             max_session_count,
             state: Mutex::default(),
             session_ended: Notify::new(),
+            connection_limits: OnceLock::new(),
             notification_hub: OnceLock::new(),
         }
     }
@@ -100,6 +103,22 @@ impl Registry {
             tracing::info!("connection authorized: {}", describe_session(&session));
         }
         Ok(SessionGuard { registry: self.clone(), session, logs_disconnection: settings.logs_disconnections })
+    }
+
+    /// Fails if the registered `session` exceeds a CONNECTION LIMIT together with the sessions of the other nodes.
+    pub(super) async fn check_cluster_limits(
+        &self,
+        session: &Session,
+        role: &Role,
+        database: &Database,
+    ) -> Result<(), ErrorResponse> {
+        let list_local_sessions = || {
+            let clients = self.list_sessions().into_iter().filter(|session| !session.startup.is_peer());
+            clients.map(|client| (client.startup.role_oid, client.startup.database_oid, client.start_time)).collect()
+        };
+        let limits = self.connection_limits.get().expect("PostgreSQL loaded its catalog through the gateway");
+        let message = limits.find_exceeded_limit(role, database, session.start_time, list_local_sessions).await;
+        message.map_or(Ok(()), |message| Err(ErrorResponse::fatal("53300", message)))
     }
 
     pub fn get_session(&self, number: i32) -> Option<Arc<Session>> {
@@ -208,14 +227,14 @@ impl State {
         } else if role.is_superuser {
             None
         } else if is_reached(role.connection_limit, self.counts_by_role.get(&role.oid)) {
-            Some(format!("too many connections for role \"{}\"", String::from_utf8_lossy(&role.name)))
+            Some(format_role_error(role))
         } else if free_count <= settings.superuser_reserved_connections {
             Some("remaining connection slots are reserved for roles with the SUPERUSER attribute".into())
         } else if free_count <= reserved_count && !role.can_use_reserved_connections {
             let roles = "roles with privileges of the \"pg_use_reserved_connections\" role";
             Some(format!("remaining connection slots are reserved for {roles}"))
         } else if is_reached(database.connection_limit, self.counts_by_database.get(&database.oid)) {
-            Some(format!("too many connections for database \"{}\"", String::from_utf8_lossy(&database.name)))
+            Some(format_database_error(database))
         } else {
             None
         }

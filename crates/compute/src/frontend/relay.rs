@@ -18,6 +18,9 @@ const BUFFER_BYTES: usize = 16 * 1024;
 
 pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
     let Login { mut stream, input, startup, session, .. } = login;
+    let mut startup = Arc::unwrap_or_clone(startup);
+    // The client's own options precede this one.
+    startup.parameters.push(("waterline.is_pooled".into(), "off".into()));
     // DDL on another node and `waterline verify` also need a database with ALLOW_CONNECTIONS false.
     let mut backend =
         match frontend.start_backend_as(&startup.user, &startup, !startup.is_peer(), Some(session.identity)).await {
