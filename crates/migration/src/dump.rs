@@ -36,7 +36,10 @@ impl DumpEntry {
     /// Returns a script that creates the object, and evaluates its expressions only as its owner.
     pub fn format_script(&self) -> String {
         let role_name = quote_literal(self.owner_name.as_deref().unwrap_or_default());
-        format!("SET waterline.expression_role = {role_name};\n{}RESET ALL;\n", self.statements)
+        format!(
+            "SET waterline.expression_role = {role_name};\n{}RESET ALL; RESET waterline.expression_role;\n",
+            self.statements
+        )
     }
 }
 

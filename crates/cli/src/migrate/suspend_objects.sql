@@ -8,7 +8,8 @@ WHERE mode IN ('A', 'R')
 UNION ALL
 -- The source's older rows may violate a NOT VALID constraint.
 SELECT format('ALTER %s DROP CONSTRAINT %I', object, conname),
-    format('SET waterline.expression_role = %6$L; ALTER %1$s ADD CONSTRAINT %I %s; RESET ALL; COMMENT ON CONSTRAINT %2$I ON %4$s IS %5$L',
+    format('SET waterline.expression_role = %6$L; ALTER %1$s ADD CONSTRAINT %I %s; RESET ALL; RESET waterline.expression_role; '
+        'COMMENT ON CONSTRAINT %2$I ON %4$s IS %5$L',
         object, conname, pg_get_constraintdef(oid), regexp_replace(object, '^TABLE ', ''), obj_description(oid, 'pg_constraint'),
         pg_get_userbyid(coalesce((SELECT relowner FROM pg_class WHERE oid = conrelid), (SELECT typowner FROM pg_type WHERE oid = contypid)))),
     (WITH RECURSIVE ancestors (id) AS (SELECT conrelid UNION SELECT inhparent FROM pg_inherits JOIN ancestors ON inhrelid = id)
@@ -17,8 +18,8 @@ FROM pg_constraint, coalesce('TABLE ' || nullif(conrelid, 0)::regclass, 'DOMAIN 
 WHERE contype IN ('c', 'n') AND NOT convalidated AND conenforced AND conislocal
 UNION ALL
 -- A partition's valid copy of such a constraint is dropped with it. It is added again at once, and the parent's merges with it.
-SELECT format('SET waterline.expression_role = %L; ALTER TABLE %s ADD CONSTRAINT %I %s; RESET ALL', pg_get_userbyid(relowner),
-    child.conrelid::regclass, child.conname, pg_get_constraintdef(child.oid)), 'SELECT', 1 << 30
+SELECT format('SET waterline.expression_role = %L; ALTER TABLE %s ADD CONSTRAINT %I %s; RESET ALL; RESET waterline.expression_role',
+    pg_get_userbyid(relowner), child.conrelid::regclass, child.conname, pg_get_constraintdef(child.oid)), 'SELECT', 1 << 30
 FROM pg_constraint AS child JOIN pg_class ON pg_class.oid = child.conrelid AND relispartition JOIN pg_inherits ON inhrelid = child.conrelid
 JOIN pg_constraint AS parent ON (parent.conrelid, parent.contype) = (inhparent, child.contype) AND NOT parent.convalidated AND parent.conenforced
 WHERE child.convalidated AND CASE child.contype WHEN 'c' THEN parent.conname = child.conname WHEN 'n' THEN

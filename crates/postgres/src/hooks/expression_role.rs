@@ -2,7 +2,7 @@
 //!
 //! DDL folds constant calls, and checks the domains of literals and partition bounds. While the setting names a role that is
 //! no superuser, each function that is not built in runs as it, in a security-restricted operation. PostgreSQL has no hook
-//! around a built-in function, so those must be immutable. The session must reset its settings after the statement.
+//! around a built-in function, so those must be immutable. The session must reset this and its other settings after the statement.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
@@ -32,7 +32,8 @@ pub unsafe fn define_settings() {
         c"Empty means the current user.",
         &ROLE_NAME,
         GucContext::Suset,
-        GucFlags::NO_SHOW_ALL,
+        // Any function may run RESET ALL.
+        GucFlags::NO_SHOW_ALL | GucFlags::NO_RESET_ALL,
         None,
         Some(install_hooks),
         None,
