@@ -14,7 +14,7 @@ const PRONARGDEFAULTS: usize = 106;
 const PROARGTYPES_VALUES: usize = 136;
 const OPRLEFT: usize = 80;
 const OPRRIGHT: usize = 84;
-const TYPTYPE: usize = 79;
+pub const TYPTYPE: usize = 79;
 const TYPBASETYPE: usize = 132;
 const CASTSOURCE: usize = 4;
 const CASTTARGET: usize = 8;
@@ -188,6 +188,17 @@ impl Overloads {
     }
 }
 
+/// Returns whether PostgreSQL has the operator `name`, which the query server may implement without a function, for two
+/// values of `operand_type`.
+fn has_operator(name: &str, operand_type: Type) -> bool {
+    match name {
+        "=" | "<>" | "<" | "<=" | ">" | ">=" => true,
+        "+" | "-" | "*" | "/" => operand_type.is_integer() || operand_type.is_float() || operand_type.is_numeric(),
+        "%" => operand_type.is_integer() || operand_type.is_numeric(),
+        _ => name.contains(['~', '|']) && matches!(operand_type, Type::Text | Type::Citext),
+    }
+}
+
 fn has_exact_builtin(name: &str, argument_types: &[Type]) -> bool {
     let is_operator = !name.starts_with(char::is_alphabetic);
     // An operator's untyped literal is first assumed to have the other operand's type.
@@ -195,7 +206,8 @@ fn has_exact_builtin(name: &str, argument_types: &[Type]) -> bool {
     let resolve_literal = |&each| if each == Type::Unknown { other_type.unwrap_or(Type::Text) } else { each };
     match argument_types.iter().map(resolve_literal).collect::<Vec<_>>()[..] {
         // These two types have no operators of their own.
-        [left, right] if is_operator && left == right => !matches!(left, Type::Varchar | Type::Enum(_)),
+        [left @ (Type::Varchar | Type::Enum(_)), right] if is_operator && left == right => false,
+        [left, right] if left == right && has_operator(name, left) => true,
         ref resolved_types => find_function(name, resolved_types).is_some(),
     }
 }

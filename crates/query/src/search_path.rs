@@ -8,7 +8,7 @@ use waterline_columnar::postgres_catalog::{
 };
 use waterline_types::{ErrorKind, Result};
 
-use crate::overloads::{Overloads, TypeRows};
+use crate::overloads::{Overloads, TYPTYPE, TypeRows};
 use crate::sql::resolve_type_name;
 
 const PG_TYPE: u32 = 1247;
@@ -26,6 +26,8 @@ pub struct SearchPath {
     /// does not see, such as views, since they hide the tables of later schemas. Empty if there is only one schema.
     schema_indexes: HashMap<String, usize>,
     type_oids: HashMap<String, u32>,
+    /// Whether each user-defined type is composite, by OID.
+    composite_flags: HashMap<u32, bool>,
     pub overloads: Overloads,
     /// Whether a function, an operator or a type with a built-in name precedes those of `pg_catalog`.
     pub shadows_builtins: bool,
@@ -78,6 +80,7 @@ impl SearchPath {
         ordered_types.sort_by_cached_key(|(_, row)| get_schema_index(row));
         for (&oid, row) in ordered_types {
             let name = row.get_name(NAME_OFFSET)?;
+            path.composite_flags.insert(oid, row.get_u8(TYPTYPE)? == b'c');
             path.type_oids.extend(get_schema_name(row).map(|schema| (format!("{schema}.{name}"), oid)));
             if get_schema_index(row).is_some() {
                 path.type_oids.entry(name.to_owned()).or_insert(oid);
@@ -104,6 +107,11 @@ impl SearchPath {
         let may_be_builtin =
             relation_name.starts_with("pg_") && !self.schemas.iter().skip(index).any(|schema| schema == "pg_catalog");
         self.schemas.get(index).filter(|_| !may_be_builtin).map(String::as_str)
+    }
+
+    /// Returns `None` unless `oid` is a user-defined type of the database.
+    pub fn is_composite_type(&self, oid: u32) -> Option<bool> {
+        self.composite_flags.get(&oid).copied()
     }
 
     /// Finds a user-defined type by `name` or `schema.name`.

@@ -8,6 +8,7 @@ use waterline_scalar::{Type, bail};
 use waterline_types::schema::SqlType;
 
 use super::Result;
+use super::udf::get_call;
 use super::value::Value;
 
 /// What a collation has in common with `C.UTF-8`, from most to least.
@@ -30,7 +31,27 @@ impl Collation {
     }
 }
 
-/// An expression is assumed to have the least similar collation among the columns that it reads.
+/// Returns whether the string `expression` is sure to take its collation from a column or a COLLATE clause. A condition, or a
+/// value of another type, passes none on.
+fn inherits_collation(expression: &Expr) -> bool {
+    match (expression, get_call(expression)) {
+        (Expr::Column(_), _) | (_, Some(("$collate_c", ..))) => true,
+        (Expr::Cast(cast), _) => inherits_collation(&cast.expr),
+        (Expr::Case(case), _) => case
+            .when_then_expr
+            .iter()
+            .map(|(_, result)| result)
+            .chain(&case.else_expr)
+            .any(|result| inherits_collation(result)),
+        (_, Some((_, result_type, arguments))) => {
+            (result_type.is_string() || result_type == Type::Citext) && arguments.iter().any(inherits_collation)
+        }
+        _ => false,
+    }
+}
+
+/// An expression is assumed to have the least similar collation among the columns that it reads, and the database's if it may
+/// inherit none.
 pub struct Collations {
     database: Collation,
     /// By column of the plan, where it differs from the database's.
@@ -77,7 +98,8 @@ impl Collations {
             Ok(TreeNodeRecursion::Jump)
         };
         expression.apply(visit_term).expect("the visitor does not fail");
-        collation.unwrap_or(self.database)
+        let default = (!inherits_collation(expression)).then_some(self.database);
+        collation.max(default).unwrap_or(self.database)
     }
 
     pub fn require_collation(&self, value: &Value, required: Collation) -> Result<()> {

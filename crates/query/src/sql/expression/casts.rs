@@ -16,7 +16,7 @@ const OTHER_TEXT_OIDS: [u32; 15] =
     [18, 650, 1008, 1033, 1034, 2207, 2208, 2209, 2210, 2211, 3735, 3770, 4090, 4097, 4192];
 /// The arrays, ranges and multiranges of `timestamptz`, whose stored text is in UTC. A user's type may contain one too.
 const ZONED_TEXT_OIDS: [u32; 5] = [1185, 3910, 3911, 4534, 6153];
-const FIRST_USER_OID: u32 = 16384;
+pub const FIRST_USER_OID: u32 = 16384;
 
 /// A literal that nothing else gives a type is text.
 pub fn resolve_unknown(value: Value) -> Value {

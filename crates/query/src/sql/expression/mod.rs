@@ -9,19 +9,20 @@ mod decimal_sums;
 mod decimals;
 mod enums;
 mod functions;
+mod null_tests;
 mod operators;
 mod subqueries;
 mod windows;
 
 use datafusion::logical_expr::{Expr, Operator};
-use pg_query::protobuf::{BoolExpr, BoolExprType, BoolTestType, CollateClause, NullTestType};
+use pg_query::protobuf::{BoolExpr, BoolExprType, BoolTestType, CollateClause};
 use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Type, bail, list_overloads};
 
 pub use self::aggregates::find_extreme_function;
 pub use self::casts::{resolve_type_name, resolve_unknown};
 pub use self::windows::WindowSpecification;
-use super::syntax::{get_child, get_object_name, list_row_fields, list_strings, refuse_node};
+use super::syntax::{get_child, get_object_name, list_strings, refuse_node};
 use super::udf::build_call;
 use super::value::{Value, combine_conditions};
 use super::{Binder, Result};
@@ -55,13 +56,7 @@ impl Binder<'_> {
             NodeEnum::CollateClause(clause) => self.bind_collation(clause),
             NodeEnum::AExpr(operation) => self.bind_operation(operation),
             NodeEnum::BoolExpr(operation) => self.bind_logical_operation(operation).map(Value::from_condition),
-            NodeEnum::NullTest(test) => {
-                let fields = self.bind_expressions(list_row_fields(get_child(&test.arg)))?;
-                let apply_test =
-                    if test.nulltesttype() == NullTestType::IsNull { Expr::is_null } else { Expr::is_not_null };
-                let conditions = fields.into_iter().map(|field| apply_test(field.expression));
-                Ok(Value::from_condition(combine_conditions(Operator::And, conditions.collect())))
-            }
+            NodeEnum::NullTest(test) => self.bind_null_test(test).map(Value::from_condition),
             NodeEnum::BooleanTest(test) => {
                 let operand = self.bind_condition(get_child(&test.arg))?;
                 Ok(Value::from_condition(match test.booltesttype() {

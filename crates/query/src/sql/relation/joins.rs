@@ -14,6 +14,18 @@ use crate::sql::syntax::{expect_node, get_child, list_strings};
 use crate::sql::value::{Value, combine_conditions};
 use crate::sql::{Binder, Result};
 
+/// Returns whether `node` is or joins a function or a LATERAL subquery, which see the items to their left.
+fn has_lateral_item(node: &Node) -> bool {
+    match &node.node {
+        Some(NodeEnum::RangeFunction(_)) => true,
+        Some(NodeEnum::RangeSubselect(subquery)) => subquery.lateral,
+        Some(NodeEnum::JoinExpr(join)) => {
+            [&join.larg, &join.rarg].into_iter().any(|side| has_lateral_item(get_child(side)))
+        }
+        _ => false,
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn bind_join(&mut self, left: FromItem, right: &Node, join: &JoinExpr) -> Result<FromItem> {
         let join_type = match join.jointype() {
@@ -29,9 +41,8 @@ impl Binder<'_> {
                     binder.get_scope().namespace = left.namespace;
                     binder.join_lateral(subquery, join_type, join)?;
                 }
-                other => {
-                    // A function sees the items to its left.
-                    if matches!(other, Some(NodeEnum::RangeFunction(_))) {
+                _ => {
+                    if has_lateral_item(right) {
                         binder.get_scope().namespace = left.namespace.clone();
                     }
                     let right = binder.bind_from_item(right)?;

@@ -8,7 +8,7 @@ use pg_query::Node;
 use pg_query::protobuf::{SelectStmt, SetOperation};
 use waterline_scalar::{Type, bail};
 
-use super::{Aggregation, Relation};
+use super::{Aggregation, Relation, limit_plan};
 use crate::sql::expression::WindowSpecification;
 use crate::sql::limits::{MAX_LIST_LENGTH, check_count};
 use crate::sql::plan::{build_schema, build_values, create_column, define_column, project_plan};
@@ -66,7 +66,10 @@ impl Binder<'_> {
             .collect::<Result<_>>()?;
         self.get_scope().plan =
             LogicalPlan::Union(Union { inputs, schema: Arc::new(build_schema(&union_columns).try_into()?) });
-        if !(is_union && select.all) {
+        if is_union && !select.all && values.is_empty() {
+            // Rows without columns are all equal. An aggregation without keys would return one even for no input.
+            self.update_plan(|plan| Ok(limit_plan(plan, 0, Some(1))))?;
+        } else if !(is_union && select.all) {
             let mut aggregation = Aggregation::default();
             if select.all {
                 // The nth copy of a row on one side matches the nth copy on the other.

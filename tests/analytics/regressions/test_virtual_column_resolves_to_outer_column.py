@@ -1,0 +1,66 @@
+"""The query server cannot read a virtual generated column, so it must refuse a statement in which PostgreSQL does."""
+
+from contextlib import suppress
+
+import adbc_driver_manager
+import pytest
+
+from harness import Cluster
+
+SCHEMA = """
+CREATE TABLE orders (order_id int PRIMARY KEY, total int);
+INSERT INTO orders VALUES (1, 120), (2, 90);
+CREATE TABLE virtual_lines (
+    line_id int PRIMARY KEY, order_id int, quantity int, price int, total int GENERATED ALWAYS AS (quantity * price));
+CREATE TABLE stored_lines (
+    line_id int PRIMARY KEY, order_id int, quantity int, price int,
+    total int GENERATED ALWAYS AS (quantity * price) STORED);
+INSERT INTO virtual_lines VALUES (1, 1, 1, 60), (2, 1, 2, 30), (3, 2, 1, 110), (4, 2, 1, -20);
+INSERT INTO stored_lines SELECT line_id, order_id, quantity, price FROM virtual_lines"""
+CASES = {
+    "subquery": (
+        "SELECT order_id FROM orders WHERE EXISTS (SELECT FROM {} WHERE order_id = orders.order_id AND total > 100)",
+        [(2,)],
+    ),
+    "grouping": (
+        "SELECT count(*) FROM (SELECT 1 + 0 * price AS total FROM {} GROUP BY total, price) AS groups",
+        [(4,)],
+    ),
+    "distinct": ("SELECT count(*) FROM (SELECT DISTINCT * FROM {}) AS lines", [(4,)]),
+    "natural_join": ("SELECT count(*) FROM orders NATURAL JOIN {}", [(0,)]),
+}
+
+
+@pytest.fixture(scope="module")
+def order_cluster(shared_cluster: Cluster) -> Cluster:
+    shared_cluster.query(SCHEMA)
+    return shared_cluster
+
+
+@pytest.mark.parametrize("case_name", CASES)
+def test_virtual_column_is_read_or_refused(order_cluster: Cluster, case_name: str) -> None:
+    template, expected = CASES[case_name]
+    query = template.format("virtual_lines")
+    assert order_cluster.query(query) == expected
+    with suppress(adbc_driver_manager.NotSupportedError):
+        assert order_cluster.query(query, "query-server") == expected
+
+
+@pytest.mark.parametrize("case_name", CASES)
+def test_stored_column_control(order_cluster: Cluster, case_name: str) -> None:
+    template, expected = CASES[case_name]
+    query = template.format("stored_lines")
+    assert order_cluster.query(query) == expected
+    assert order_cluster.query(query, "query-server") == expected
+
+
+def test_unused_virtual_column_keeps_its_position(order_cluster: Cluster) -> None:
+    order_cluster.query("""
+        CREATE TABLE fees (id int, former int, doubled int GENERATED ALWAYS AS (2 * id), amount int);
+        ALTER TABLE fees DROP former; INSERT INTO fees (id, amount) VALUES (1, 7)""")
+    for query, expected in [
+        ("SELECT * FROM fees", [(1, 7)]),
+        ("SELECT third FROM (SELECT * FROM fees) AS renamed (first, second, third)", [(7,)]),
+        ("SELECT id FROM fees WHERE EXISTS (SELECT * FROM fees)", [(1,)]),
+    ]:
+        assert order_cluster.query(query, "query-server") == expected
