@@ -11,7 +11,7 @@ use waterline_protocol::analytics::{Tables, collect_partitions};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::page::{PageRequest, PurgeLayers};
 use waterline_protocol::transport::{Peer, Transport};
-use waterline_protocol::{ClusterConfig, LogClient, Role};
+use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use waterline_types::key::is_generated_key;
 use waterline_types::record::CatalogChange;
 use waterline_types::{ControlState, ErrorKind, KeyRange, Record, TableDescriptor, TableId};
@@ -19,7 +19,9 @@ use waterline_types::{ControlState, ErrorKind, KeyRange, Record, TableDescriptor
 use crate::target::Target;
 use crate::tier::{call_page_servers, request_fold, wait_for_catalog};
 
+pub const SESSION_NAME: &str = "purge";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct PurgeArguments {
@@ -51,7 +53,7 @@ async fn drop_unmaintained_indexes(config: &ClusterConfig, control: &ControlStat
     }
     let indexes: Vec<_> = tables.iter().filter(|id| control.tables[id].is_unmaintained_index()).collect();
     if !indexes.is_empty() {
-        let mut transaction = Client::connect(config, "purge", 0).await?.open_transaction();
+        let mut transaction = Client::connect(config, SESSION_NAME, 0).await?.open_transaction();
         indexes.into_iter().for_each(|&id| transaction.add_catalog_change(CatalogChange::DropTable(id)));
         transaction.commit(control.schema_lsn).await?;
     }
@@ -91,7 +93,12 @@ async fn has_former_keys(client: &Client, table: TableId) -> Result<bool> {
 }
 
 /// A row keeps its key when the primary key is dropped, and with it the values that those columns had then.
-async fn replace_former_keys(config: &ClusterConfig, control: &ControlState, tables: &[TableId]) -> Result<()> {
+pub async fn replace_former_keys(
+    config: &ClusterConfig,
+    log: &LogClient,
+    control: &ControlState,
+    tables: &[TableId],
+) -> Result<()> {
     let is_unkeyed = |table: &TableDescriptor| {
         table.index.is_none()
             && !table.columns.iter().flat_map(|column| &column.sql_type).any(|each| each.is_primary_key)
@@ -102,13 +109,30 @@ async fn replace_former_keys(config: &ClusterConfig, control: &ControlState, tab
     {
         return Ok(());
     }
-    let client = Client::connect(config, "purge", 0).await?;
+    let client = Client::connect(config, SESSION_NAME, 0).await?;
+    let mut failures = Vec::new();
     for table in tables {
-        if has_former_keys(&client, table.id).await? {
-            rewrite_table(config, table).await?;
+        let replace_keys = async {
+            if has_former_keys(&client, table.id).await? {
+                rewrite_table(config, table).await?;
+            }
+            anyhow::Ok(())
+        };
+        // A concurrent statement may have dropped or rewritten the table.
+        if let Err(error) = replace_keys.await
+            && log.call_leader(&GetControlState).await?.tables.contains_key(&table.id)
+        {
+            failures.push(format!("{}: {error:#}", format_table_name(table)));
         }
     }
+    ensure!(failures.is_empty(), "{}", failures.join("; "));
     Ok(())
+}
+
+/// Only a refused connection proves that the node's process is not running.
+async fn is_stopped(node: &NodeConfig) -> bool {
+    let result = tokio::time::timeout(CONNECT_TIMEOUT, tokio::net::TcpStream::connect(&node.address)).await;
+    matches!(result, Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused)
 }
 
 pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
@@ -120,7 +144,7 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let tables = list_tables(&control.tables, &arguments.table)?;
     let (start_time, timeout) = (Instant::now(), Duration::from_secs(arguments.timeout));
     // A failure is reported after the request, so that all other deleted data is purged.
-    let key_result = tokio::time::timeout(timeout, replace_former_keys(&config, &control, &tables)).await;
+    let key_result = tokio::time::timeout(timeout, replace_former_keys(&config, &log, &control, &tables)).await;
     let key_result = key_result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
     let control = log.call_leader(&GetControlState).await?;
     let tables = list_tables(&control.tables, &arguments.table)?;
@@ -143,7 +167,15 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
         wait_for_catalog(&config, watermark).await?;
         let request = PurgeLayers { lsn: watermark };
         let purge_layers = async |peer: Peer<PageRequest>| peer.call_with_timeout(&request, timeout).await;
-        call_page_servers(&config, &transport, "purge", purge_layers).await
+        for node in call_page_servers(&config, &transport, "purge", purge_layers).await? {
+            ensure!(
+                is_stopped(node).await,
+                "{} may be running but does not answer, so its layers may still hold deleted rows; it purges them when it \
+                 reaches the log",
+                node.name
+            );
+        }
+        Ok(())
     };
     tokio::time::timeout(timeout.saturating_sub(start_time.elapsed()), run_purge)
         .await

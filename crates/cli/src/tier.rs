@@ -9,7 +9,7 @@ use waterline_columnar::manifest::rpc::{FoldThrough, GetTieringState, MetadataRe
 use waterline_protocol::page::{Evict, PageRequest};
 use waterline_protocol::singleton::SingletonClient;
 use waterline_protocol::transport::{Peer, Transport};
-use waterline_protocol::{ClusterConfig, LogClient, Role};
+use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use waterline_types::{ErrorKind, Lsn};
 
 use crate::status::StatusClient;
@@ -96,13 +96,13 @@ async fn wait_for_compactions(config: &ClusterConfig, transport: &Transport) -> 
     }
 }
 
-/// Runs `call` for every page server that answers, and warns of the others. `operation` names it in messages.
-pub async fn call_page_servers(
-    config: &ClusterConfig,
+/// Runs `call` for every page server that answers, and warns of the others, which it returns. `operation` names it in messages.
+pub async fn call_page_servers<'a>(
+    config: &'a ClusterConfig,
     transport: &Transport,
     operation: &str,
     call: impl AsyncFn(Peer<PageRequest>) -> waterline_types::Result<()>,
-) -> Result<()> {
+) -> Result<Vec<&'a NodeConfig>> {
     let nodes: Vec<_> = config.iter_nodes(Role::Pageserver).collect();
     let reports = StatusClient::new(config)?.fetch_reports(nodes.iter().copied()).await;
     let calls = nodes.iter().zip(&reports).map(async |(node, report)| {
@@ -114,7 +114,8 @@ pub async fn call_page_servers(
             .await
             .with_context(|| format!("the {operation} failed on {}", node.name))
     });
-    try_join_all(calls).await.map(drop)
+    try_join_all(calls).await?;
+    Ok(nodes.iter().zip(&reports).filter(|(_, report)| report.is_none()).map(|(node, _)| *node).collect())
 }
 
 async fn evict_caches(config: &ClusterConfig, transport: &Transport, lsn: Lsn, timeout: Duration) -> Result<()> {

@@ -9,8 +9,9 @@ use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, LogClient};
 use waterline_types::process_name::get_node_name;
 use waterline_types::versions::{ClusterVersion, VersionRange, get_supported_versions};
-use waterline_types::{ControlState, NodeName, Record};
+use waterline_types::{ControlState, NodeName, Record, TableId};
 
+use crate::purge::{self, replace_former_keys};
 use crate::status::StatusClient;
 use crate::table::format_table;
 use crate::target::Target;
@@ -19,7 +20,8 @@ use crate::target::Target;
 pub enum UpgradeCommand {
     /// Print the cluster version, and the versions that each node supports
     Status(Target),
-    /// Raise the cluster version to this build's, if every node supports it. This cannot be undone
+    /// Raise the cluster version to this build's, if every node supports it. This cannot be undone. Also rewrites
+    /// each table whose rows have the keys of a dropped primary key
     Finalize(Target),
 }
 
@@ -39,16 +41,29 @@ pub async fn run_command(command: UpgradeCommand) -> Result<()> {
             println!("The cluster has version {old_version}.\n\n{}", format_table(["NODE", "SUPPORTS"], rows));
         }
         UpgradeCommand::Finalize(_) if old_version >= new_version => {
+            replace_all_former_keys(&config, &log, &control).await?;
             println!("The cluster already has version {old_version}, the highest that this command's build supports.");
         }
         UpgradeCommand::Finalize(_) => {
-            check_node_versions(&node_versions, new_version)
-                .with_context(|| format!("cannot raise the cluster version from {old_version} to {new_version}"))?;
+            let describe_failure = || format!("cannot raise the cluster version from {old_version} to {new_version}");
+            check_node_versions(&node_versions, new_version).with_context(describe_failure)?;
+            replace_all_former_keys(&config, &log, &control).await.with_context(describe_failure)?;
+            // A node may have been rolled back during a long rewrite.
+            let node_versions = fetch_node_versions(&config, &log, &control).await?;
+            check_node_versions(&node_versions, new_version).with_context(describe_failure)?;
             log.submit(Record::RaiseClusterVersion(new_version)).await?;
             println!("Raised the cluster version from {old_version} to {new_version}.");
         }
     }
     Ok(())
+}
+
+/// The background purge cannot remove the values of a primary key that a build of format 1 to 3 has dropped.
+async fn replace_all_former_keys(config: &ClusterConfig, log: &LogClient, control: &ControlState) -> Result<()> {
+    let tables = control.tables.values().filter(|table| table.id >= TableId::FIRST_USER && !table.is_hidden);
+    let ids: Vec<_> = tables.map(|table| table.id).collect();
+    let result = replace_former_keys(config, log, control, &ids).await;
+    result.context("the rows' keys may still hold the values of a dropped primary key; run the command again")
 }
 
 /// Lists the configured nodes and those that the log refers to, with `None` for one that does not answer.
@@ -62,7 +77,9 @@ async fn fetch_node_versions(
     let mut unconfigured_names = BTreeSet::from_iter(log.call_leader(&GetLogStatus).await?.members);
     unconfigured_names.extend(control.layout.shards.iter().flat_map(|shard| shard.replicas.iter().cloned()));
     unconfigured_names.extend(control.layout.singletons.values().map(|(process, _)| process.node.clone()));
-    unconfigured_names.extend(control.sessions.values().map(|session| get_node_name(&session.client_name).into()));
+    // The session of an earlier run of this command lasts until its timeout.
+    let sessions = control.sessions.values().filter(|session| session.client_name != purge::SESSION_NAME);
+    unconfigured_names.extend(sessions.map(|session| get_node_name(&session.client_name).into()));
     unconfigured_names.retain(|name| config.get_node(name).is_none());
     let configured_nodes = config.nodes.iter().map(|node| node.name.clone()).zip(versions);
     Ok(configured_nodes.chain(unconfigured_names.into_iter().map(|name| (name, None))).collect())

@@ -1,6 +1,7 @@
 //! The metadata role: the one writer of the manifest, the planner of compactions, the garbage collector, and the
 //! Iceberg REST catalog. It needs no state outside the object store and the log.
 
+mod abandoned_indexes;
 mod abandoned_loads;
 pub mod catalog;
 pub mod collector;

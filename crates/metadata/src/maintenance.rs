@@ -8,8 +8,9 @@ use waterline_columnar::manifest::format::list_checkpoints;
 use waterline_columnar::manifest::{CompactionEdit, Edit, Manifest};
 use waterline_protocol::log::GetControlState;
 use waterline_types::schema::MOVED_ROWS;
-use waterline_types::{ErrorKind, Lsn, Record, Result};
+use waterline_types::{ErrorKind, Lsn, Record, Result, TableId};
 
+use crate::abandoned_indexes::drop_purged_indexes;
 use crate::collector::Collector;
 use crate::planner::is_purge_finished;
 use crate::service::{ActiveService, Node};
@@ -63,13 +64,18 @@ pub async fn log_watermarks(node: Arc<Node>) {
     }
 }
 
+async fn finish_purge(node: &Node, manifest: &Arc<Manifest>, tables: &[TableId], lsn: Lsn) -> Result<()> {
+    drop_purged_indexes(node, manifest, tables).await?;
+    node.log.submit(Record::FinishPurge(lsn)).await.map(drop)
+}
+
 /// Logs each requested purge for which no column file is left to rewrite. The page servers then purge their layers.
 pub async fn finish_purges(node: Arc<Node>) {
     loop {
         let manifest = wait_for_manifest(&node, |manifest| !manifest.control.purge_requests.is_empty()).await;
         for (&lsn, tables) in &manifest.control.purge_requests {
             if is_purge_finished(&manifest, tables, lsn)
-                && let Err(error) = node.log.submit(Record::FinishPurge(lsn)).await
+                && let Err(error) = finish_purge(&node, &manifest, tables, lsn).await
             {
                 tracing::warn!(%error, %lsn, "cannot log the end of a purge");
             }

@@ -12,8 +12,9 @@ use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, convert_store_error, get_root_uri};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::{LogClient, NodeContext};
+use waterline_types::record::CatalogChange;
 use waterline_types::record::Watermark;
-use waterline_types::{Epoch, Error, ErrorKind, Lsn, Record, Result, error};
+use waterline_types::{Commit, Epoch, Error, ErrorKind, Lsn, Record, Result, SessionId, TransactionId, error};
 
 use crate::expiry_clock::ExpiryClock;
 use crate::maintenance;
@@ -43,6 +44,15 @@ pub struct Node {
 }
 
 impl Node {
+    /// Commits `catalog_changes` in a session of their own.
+    pub async fn commit_catalog_changes(&self, catalog_changes: Vec<CatalogChange>) -> Result<()> {
+        let session = SessionId(self.log.submit(Record::OpenSession { client_name: "purge".to_owned() }).await?.lsn.0);
+        let transaction = TransactionId { session, slot: 0, sequence: 1 };
+        let commit = Commit { transaction, schema_lsn: Lsn::MAX, catalog_changes, ..Commit::default() };
+        let result = self.log.submit(Record::Commit(commit)).await;
+        self.log.submit(Record::FenceSession(session)).await.and(result).map(drop)
+    }
+
     pub fn report_error(&self, error: &Error) {
         tracing::warn!(%error, "the manifest cannot advance");
         self.context.status.lock().problem = Some(format!("the manifest cannot advance: {error}"));
@@ -126,6 +136,7 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     tasks.spawn(maintenance::write_checkpoints(service.node.clone()));
     tasks.spawn(maintenance::finish_purges(service.node.clone()));
     tasks.spawn(crate::abandoned_loads::abort_abandoned_loads(service.node.clone()));
+    tasks.spawn(crate::abandoned_indexes::drop_abandoned_indexes(service.node.clone()));
     tasks.spawn(maintenance::collect_garbage(service.clone()));
     let handle_requests = async {
         while let Some(request) = requests.recv().await {

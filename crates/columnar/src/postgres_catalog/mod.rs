@@ -1,9 +1,11 @@
 //! Reads the system table that holds the rows of PostgreSQL's catalogs. It lacks the built-in rows that never changed.
 
 mod column_types;
+mod indexes;
 mod text_array;
 mod visibility;
 
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 
 use bytes::Bytes;
@@ -12,6 +14,7 @@ use waterline_protocol::analytics::DEFAULT_DATABASE;
 use waterline_types::{Direction, KeyBuilder, KeyRange, Result, RowReader, SortOrder, TableId, Value, error};
 
 pub use self::column_types::add_sql_types;
+pub use self::indexes::list_unready_indexes;
 pub use self::visibility::{correct_visibility, may_predate_upgrade};
 use crate::{Projection, View};
 
@@ -22,6 +25,7 @@ pub const PG_NAMESPACE: u32 = 2615;
 pub const PG_CLASS: u32 = 1259;
 const RELFILENODE: usize = 88;
 const PG_DATABASE: u32 = 1262;
+const TEMPLATE1_OID: u32 = 1;
 const DEFAULT_DATABASE_OID: u32 = 5;
 /// Of `t_hoff` in a heap tuple.
 const HEADER_LENGTH_OFFSET: usize = 22;
@@ -97,6 +101,14 @@ pub async fn fetch_database(snapshot: &dyn RowSource, name: &str) -> Result<(u32
         return Err(error!(Unsupported, "not supported by the query server: the catalog of database {name:?}"));
     }
     Ok((DEFAULT_DATABASE_OID, None))
+}
+
+async fn list_database_oids(snapshot: &dyn RowSource) -> Result<BTreeSet<u32>> {
+    let mut oids = BTreeSet::from([TEMPLATE1_OID, DEFAULT_DATABASE_OID]);
+    for database in scan_catalog(snapshot, 0, PG_DATABASE).await? {
+        oids.insert(database.get_u32(0)?);
+    }
+    Ok(oids)
 }
 
 pub async fn scan_catalog(snapshot: &dyn RowSource, database_oid: u32, catalog_oid: u32) -> Result<Vec<CatalogRow>> {

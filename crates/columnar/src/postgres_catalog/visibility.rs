@@ -7,13 +7,12 @@ use std::sync::Arc;
 use waterline_protocol::analytics::Tables;
 use waterline_types::{Lsn, Result, TableId};
 
-use super::{DEFAULT_DATABASE_OID, PG_CLASS, PG_DATABASE, RowSource, get_storage_id, scan_catalog};
+use super::{PG_CLASS, RowSource, get_storage_id, list_database_oids, scan_catalog};
 use crate::View;
 
 const RELISPOPULATED: usize = 129;
 const PG_INHERITS: u32 = 2611;
 const INHDETACHPENDING: usize = 12;
-const TEMPLATE1_OID: u32 = 1;
 
 /// Returns whether `view` may precede the catalog change that corrects the descriptors. That change is the first commit
 /// after the cluster got its identity, which no earlier format has. A restore by copy stores corrected descriptors.
@@ -28,11 +27,7 @@ pub fn may_predate_upgrade(view: &View) -> bool {
 /// Returns `tables`, which are those of `snapshot`, with `parent` and `is_hidden` as the current format sets them.
 pub async fn correct_visibility(snapshot: &dyn RowSource, tables: &Tables) -> Result<Tables> {
     let mut tables = tables.clone();
-    let mut database_oids = BTreeSet::from([TEMPLATE1_OID, DEFAULT_DATABASE_OID]);
-    for database in scan_catalog(snapshot, 0, PG_DATABASE).await? {
-        database_oids.insert(database.get_u32(0)?);
-    }
-    for database_oid in database_oids {
+    for database_oid in list_database_oids(snapshot).await? {
         let mut detached_oids = BTreeSet::new();
         for link in scan_catalog(snapshot, database_oid, PG_INHERITS).await? {
             if link.get_u8(INHDETACHPENDING)? != 0 {

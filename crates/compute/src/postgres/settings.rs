@@ -38,6 +38,8 @@ const FIXED_SETTINGS: &[(&str, &str)] = &[
     ("max_logical_replication_workers", "0"),
     ("min_wal_size", "32MB"),
     ("max_wal_size", "256MB"),
+    // A reused segment would keep the samples of replaced planner statistics.
+    ("wal_recycle", "off"),
     ("allow_alter_system", "off"),
     // Shared buffers hold only the catalog.
     ("shared_buffers", "128MB"),

@@ -51,6 +51,12 @@ pub(super) struct Peer {
     pub acknowledged_read_round: u64,
     /// The highest commit index that this node has sent to the peer.
     pub announced_commit_index: u64,
+    /// From the peer's last message.
+    pub commit_index: u64,
+    /// This node's last index when it applied the peer's removal. It has sent the peer no later entry.
+    pub removal_index: u64,
+    /// The index of the last checkpoint that this node has sent to the peer as a non-member.
+    pub reset_index: u64,
 }
 
 impl Peer {
@@ -78,6 +84,9 @@ impl Consensus {
                 is_counted: false,
                 acknowledged_read_round: 0,
                 announced_commit_index: 0,
+                commit_index: 0,
+                removal_index: 0,
+                reset_index: 0,
             });
             self.peers.len() - 1
         })
@@ -127,6 +136,8 @@ impl Consensus {
         for name in previous.keys().filter(|name| !membership.contains_key(*name)) {
             self.change_configuration(ConfChangeType::RemoveNode, get_voter_id(name));
             self.change_configuration(ConfChangeType::RemoveNode, get_learner_id(get_voter_id(name)));
+            let last_index = self.get_last_index();
+            self.peers.iter_mut().filter(|peer| peer.name == *name).for_each(|peer| peer.removal_index = last_index);
         }
         self.register_members();
         // A node can be elected before it learns that its removal is committed.

@@ -24,7 +24,7 @@ impl Consensus {
         }
         self.observe_peer_log(&envelope);
         let peer = &mut self.peers[peer_index];
-        peer.is_registered = envelope.is_registered;
+        (peer.is_registered, peer.commit_index) = (envelope.is_registered, envelope.commit_index);
         (peer.ticks_since_message, peer.reports_confirmed) = (0, envelope.is_confirmed);
         (peer.is_disk_full, peer.free_bytes) = (envelope.is_disk_full, envelope.free_bytes);
         if self.raft.leader_id == peer.voter_id {
@@ -85,7 +85,11 @@ impl Consensus {
                 self.check_committed_prefix(envelope.term, previous, entries)?;
             }
             PeerMessage::InstallCheckpoint(checkpoint) => {
-                self.receive_checkpoint(from, envelope.term, checkpoint);
+                if self.raft.leader_id == from || checkpoint.membership.contains_key(&self.name) {
+                    self.receive_checkpoint(from, envelope.term, checkpoint);
+                } else {
+                    self.receive_log_reset(from, envelope.term, checkpoint);
+                }
                 return Ok(());
             }
             PeerMessage::AppendAccepted { .. }
@@ -145,7 +149,7 @@ impl Consensus {
         }
     }
 
-    fn receive_checkpoint(&mut self, from: u64, term: u64, checkpoint: Checkpoint) {
+    pub(super) fn receive_checkpoint(&mut self, from: u64, term: u64, checkpoint: Checkpoint) {
         let mut snapshot = build_snapshot(&checkpoint);
         if !checkpoint.membership.contains_key(&self.name) {
             // This node joined after the checkpoint, and the library refuses a configuration that omits it.

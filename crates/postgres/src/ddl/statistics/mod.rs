@@ -3,6 +3,7 @@
 //! Statistics change no query's result, so their history entries do not advance the schema position: no backend waits
 //! for them, and no speculation fails because of them.
 
+mod local_files;
 pub mod purge;
 
 use std::cell::RefCell;

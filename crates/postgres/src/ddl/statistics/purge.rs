@@ -1,11 +1,13 @@
 //! Removes the values of deleted rows from the planner statistics, which hold samples of each column.
 //!
 //! In each round, one node analyzes the tables that were written since the previous round began, and deletes the history
-//! entries from before then. So a deleted value is in neither after two rounds.
+//! entries from before then. So a deleted value is in neither after two rounds. As often, every node erases the replaced
+//! statistics from its own files.
 
 use std::collections::BTreeSet;
+use std::ffi::CStr;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use pgrx::pg_sys::{self, Datum, Oid};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgTryBuilder, Spi, pg_guard};
@@ -93,6 +95,8 @@ pub unsafe extern "C-unwind" fn waterline_run_statistics_purger(_argument: Datum
     pg_sys::BackgroundWorkerUnblockSignals();
     pg_sys::BackgroundWorkerInitializeConnectionByOid(Oid::INVALID, Oid::INVALID, 0);
     let round_interval = Duration::from_secs(MAX_PURGE_DELAY_SECONDS.get() as u64) / ROUNDS_PER_PURGE_DELAY;
+    // The data directory is rebuilt at every start.
+    let mut last_erasure = Instant::now();
     loop {
         wait_for_latch((round_interval / 8).clamp(POLL_INTERVAL_LIMITS.0, POLL_INTERVAL_LIMITS.1));
         if get_state().has_catalog.load(Ordering::SeqCst)
@@ -100,6 +104,10 @@ pub unsafe extern "C-unwind" fn waterline_run_statistics_purger(_argument: Datum
             && error.kind != ErrorKind::LockNotAvailable
         {
             pgrx::log!("cannot purge the planner statistics: {error}");
+        }
+        if get_state().has_catalog.load(Ordering::SeqCst) && last_erasure.elapsed() >= round_interval {
+            last_erasure = Instant::now();
+            super::local_files::erase_replaced_statistics();
         }
     }
 }
@@ -124,7 +132,7 @@ unsafe fn run_round_if_due(storage: &mut Storage, round_interval: Duration) -> R
         crate::ddl::apply::sql_types::find_database_oids(control.tables.values().map(|table| &*table.database))
     {
         if is_due(storage, database)? {
-            run_worker(database);
+            run_worker(c"waterline_run_statistics_worker", database);
             is_complete &= !is_due(storage, database)?;
         }
     }
@@ -135,8 +143,8 @@ unsafe fn run_round_if_due(storage: &mut Storage, round_interval: Duration) -> R
     finish_round(storage, NO_DATABASE, round)
 }
 
-unsafe fn run_worker(database: u32) {
-    let mut worker = describe_process(c"waterline statistics worker", c"waterline_run_statistics_worker");
+pub(super) unsafe fn run_worker(function: &CStr, database: u32) {
+    let mut worker = describe_process(c"waterline statistics worker", function);
     worker.bgw_main_arg = database.into();
     worker.bgw_notify_pid = pg_sys::MyProcPid;
     let mut handle = std::ptr::null_mut();
