@@ -33,6 +33,14 @@ def publish_temporary_policy(cluster: Cluster) -> None:
         owner.execute("DISCARD TEMP")
 
 
+def alter_extension_function(cluster: Cluster) -> None:
+    cluster.query("CREATE ROLE app; CREATE ROLE monitor; CREATE ROLE maintainer")
+    cluster.query("GRANT USAGE ON SCHEMA waterline TO app, monitor")
+    function = "FUNCTION waterline.current_lsn()"
+    cluster.query(f"ALTER {function} COST 10; ALTER {function} OWNER TO maintainer")
+    cluster.query(f"REVOKE EXECUTE ON {function} FROM PUBLIC; GRANT EXECUTE ON {function} TO monitor")
+
+
 def drop_extension(cluster: Cluster) -> None:
     cluster.query("CREATE DATABASE shop")
     cluster.run_psql("-c", "CREATE TABLE items AS SELECT 1 AS id", "-c", "DROP EXTENSION waterline", database="shop")
@@ -52,6 +60,7 @@ def use_missing_locale(cluster: Cluster) -> None:
 def write_history(cluster: Cluster) -> None:
     hide_foreign_key(cluster)
     publish_temporary_policy(cluster)
+    alter_extension_function(cluster)
     cluster.query("CREATE MATERIALIZED VIEW order_count AS SELECT count(*) FROM orders")
     cluster.kill_node("compute-1")
     use_missing_locale(cluster)

@@ -39,10 +39,21 @@ def check_builtin_views(cluster: Cluster) -> None:
     assert ("postgres",) in cluster.query("TABLE information_schema.hidden_roles")
 
 
+def check_extension_function(cluster: Cluster) -> None:
+    """The repair restores the function's definition, and keeps its owner and privileges."""
+    query = "SELECT procost, proowner::regrole::text FROM pg_proc WHERE oid = 'waterline.current_lsn'::regproc"
+    for compute_index in range(2):
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="current_lsn"):
+            cluster.query("SET ROLE app; SELECT waterline.current_lsn()", compute_index=compute_index)
+        cluster.query("SET ROLE monitor; SELECT waterline.current_lsn()", compute_index=compute_index)
+        assert cluster.query(query, compute_index=compute_index) == [(1, "maintainer")]
+
+
 def test_catalog_is_repaired(upgraded_cluster: Cluster) -> None:
     check_foreign_key(upgraded_cluster)
     check_databases(upgraded_cluster)
     check_builtin_views(upgraded_cluster)
+    check_extension_function(upgraded_cluster)
     assert upgraded_cluster.query("SELECT relfrozenxid::text FROM pg_class WHERE relname = 'order_count'") == [("0",)]
     assert upgraded_cluster.query("SELECT polname FROM pg_policy") == []
     upgraded_cluster.query("DROP ROLE successor")

@@ -33,7 +33,7 @@ pub mod peers;
 mod publish;
 pub mod release;
 mod statements;
-mod statistics;
+pub mod statistics;
 pub mod wait_reporter;
 
 use std::ffi::{c_char, c_int, c_void};

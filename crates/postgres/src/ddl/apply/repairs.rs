@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pgrx::pg_sys::{self, FormData_pg_attribute, FormData_pg_class, FormData_pg_namespace, FormData_pg_type, Oid};
 
 use crate::ddl::owners::OwnerColumns;
-use crate::ddl::publish::builtin_objects::{has_same_definition, is_extension_object};
+use crate::ddl::publish::builtin_objects::{is_extension_object, is_privilege_column};
 use crate::pg::ffi::with_temporary_context;
 use crate::transaction::catalog::{self, Catalog, FIRST_UNPINNED_OID, FIRST_USER_OID, RowChange, get_form, to_string};
 
@@ -32,19 +32,35 @@ unsafe fn discard_extension_changes(changes: Vec<RowChange>) -> Vec<RowChange> {
     let mut kept_changes = Vec::new();
     for changes in changes.chunk_by(|left, right| left.catalog == right.catalog) {
         let catalog = Catalog::open(changes[0].catalog, pg_sys::AccessShareLock);
-        let is_kept = |change: &&RowChange| {
+        let repair_change = |change: &RowChange| {
             let tuple = change.to_tuple();
             match is_extension_object(catalog.get_object_oid(tuple)) {
-                true if change.is_deleted => catalog.oid == DESCRIPTION,
-                true if catalog.has_oid_column() => {
-                    catalog.find_rows(tuple).into_iter().all(|row| has_same_definition(&catalog, row, tuple))
+                true if change.is_deleted => (catalog.oid == DESCRIPTION).then(|| change.clone()),
+                true if catalog.has_oid_column()
+                    && let Some(&original) = catalog.find_rows(tuple).first() =>
+                {
+                    Some(catalog.encode_change(copy_privileges(&catalog, tuple, original), false))
                 }
-                _ => true,
+                _ => Some(change.clone()),
             }
         };
-        kept_changes.extend(changes.iter().filter(is_kept).cloned());
+        kept_changes.extend(changes.iter().filter_map(repair_change));
     }
     kept_changes
+}
+
+/// Returns a copy of the row `target` with the owner and the privileges of the row `source`.
+unsafe fn copy_privileges(
+    catalog: &Catalog,
+    source: pg_sys::HeapTuple,
+    target: pg_sys::HeapTuple,
+) -> pg_sys::HeapTuple {
+    let get_value = |(index, column): (usize, &FormData_pg_attribute)| {
+        let row = if is_privilege_column(&to_string(column.attname.data.as_ptr())) { source } else { target };
+        catalog.get_value(row, index).map_or((pg_sys::Datum::null(), true), |value| (value, false))
+    };
+    let (values, null_flags): (Vec<_>, Vec<_>) = catalog.get_columns().iter().enumerate().map(get_value).unzip();
+    pg_sys::heap_form_tuple((*catalog.relation.0).rd_att, values.as_ptr(), null_flags.as_ptr())
 }
 
 /// Derives the `pg_class` row of a built-in relation that was dropped or altered from its columns and its row type.

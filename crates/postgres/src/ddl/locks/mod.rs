@@ -120,7 +120,7 @@ impl HeldLock {
         Self { is_barrier: true, ..Self::for_relation(table, pg_sys::AccessExclusiveLock) }
     }
 
-    /// Returns a lock that waits for the current writers of every relation of this database, and blocks nobody.
+    /// Returns a lock that waits for the current writers of every table of this database, and blocks nobody.
     pub unsafe fn for_database_barrier() -> Self {
         Self::for_barrier(pg_sys::Oid::INVALID).with_mode(pg_sys::ShareLock)
     }
@@ -167,7 +167,9 @@ impl HeldLock {
         }
         let tags = list_lock_instances().into_iter().map(|instance| instance.locktag);
         let tags = tags.filter(|tag| (tag.locktag_type, tag.locktag_field1) == (self.tag_type, self.fields.0));
-        let oids = BTreeSet::from_iter(tags.map(|tag| tag.locktag_field2));
+        let mut oids = BTreeSet::from_iter(tags.map(|tag| tag.locktag_field2));
+        // A reader of a sequence holds ROW EXCLUSIVE on it too, and the change feed has no sequences.
+        oids.retain(|&oid| pg_sys::get_rel_relkind(oid.into()) as u8 != pg_sys::RELKIND_SEQUENCE);
         oids.into_iter().map(|oid| pg_sys::LOCKTAG { locktag_field2: oid, ..self.to_tag() }).collect()
     }
 

@@ -25,7 +25,7 @@ use waterline_types::{ClusterId, Lsn, SequenceId};
 use self::libpq::{Failure, PeerConnection};
 use self::nodes::Node;
 use crate::ddl::apply::temporary_dependents::StatementChanges;
-use crate::ddl::locks::{HeldLock, TopOwnerScope};
+use crate::ddl::locks::{HeldLock, TopOwnerScope, builtin_relations};
 use crate::ddl::statements::{remote_dependents, restarts};
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::local::BackendLocal;
@@ -250,10 +250,21 @@ impl Peer {
     }
 
     /// Like `begin`, but waits while `node` has no free connection, and then raises an error. Such a node must not be skipped.
+    ///
+    /// Nor must one whose login may have waited for a LOCK TABLE of a system catalog. This node holds such a lock too.
     unsafe fn begin_when_admitted(node: &Node, mut idle_connection: Option<PeerConnection>) -> Result<Self, Failure> {
         let (start_time, lock_timeout) = (Instant::now(), settings::get_lock_timeout());
         loop {
+            let mut locked_catalogs = builtin_relations::list_locked_catalogs();
             match Self::begin(node, idle_connection.take()) {
+                Err(Failure::Timeout) => {
+                    locked_catalogs.extend(builtin_relations::list_locked_catalogs());
+                    if locked_catalogs.is_empty() {
+                        return Err(Failure::Timeout);
+                    }
+                    builtin_relations::wait_for_catalogs(&locked_catalogs);
+                    continue;
+                }
                 Err(Failure::Disconnected(message)) if message.contains(TOO_MANY_CLIENTS_MESSAGE) => {}
                 result => return result,
             }

@@ -17,9 +17,14 @@ pub unsafe fn is_extension_object(oid: u32) -> bool {
         && oid >= *EXTENSION_OID.get_or_init(|| pg_sys::get_extension_oid(c"waterline".as_ptr(), false).into())
 }
 
+/// Returns whether the catalog column `name` holds an owner or privileges.
+pub fn is_privilege_column(name: &str) -> bool {
+    name.ends_with("owner") || name.ends_with("acl")
+}
+
 /// Returns whether two rows of `catalog` differ at most in their owner and privileges.
-pub unsafe fn has_same_definition(catalog: &Catalog, left: HeapTuple, right: HeapTuple) -> bool {
-    catalog.has_same_values(left, right, |name| name.ends_with("owner") || name.ends_with("acl"))
+unsafe fn has_same_definition(catalog: &Catalog, left: HeapTuple, right: HeapTuple) -> bool {
+    catalog.has_same_values(left, right, is_privilege_column)
 }
 
 /// Must run before `object` is dropped, whichever statement causes that.

@@ -11,11 +11,12 @@ use waterline_ipc::block_on;
 use waterline_transaction::ReadPosition;
 use waterline_types::{Error, Lsn, Result};
 
+use crate::ddl::statistics::are_statistics;
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::ffi::{call_guarded, iter_pointers};
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::store::{self, Storage};
-use crate::transaction::catalog::{FIRST_USER_OID, STATISTIC, progress};
+use crate::transaction::catalog::{FIRST_USER_OID, progress};
 use crate::transaction::{block_locks, snapshot};
 
 /// Precedes the LSN in the name of a slot's snapshot.
@@ -100,7 +101,7 @@ pub unsafe fn take_local_snapshot(lsn: Lsn) {
     }
 }
 
-/// Returns whether a commit above `lsn` has changed this database's catalog, apart from its statistics.
+/// Returns whether a commit above `lsn` has changed this database's catalog, apart from statistics and shared catalogs.
 unsafe fn has_later_ddl(storage: &mut Storage, lsn: Lsn) -> Result<bool> {
     let ReadPosition { lsn: current_lsn, schema_lsn, .. } = block_on(storage.fetch_read_position())?;
     if schema_lsn <= lsn {
@@ -109,8 +110,9 @@ unsafe fn has_later_ddl(storage: &mut Storage, lsn: Lsn) -> Result<bool> {
     block_on(storage.lease_history(lsn))?;
     for version in store::read_head(storage, lsn)?.version + 1..=store::read_head(storage, current_lsn)?.version {
         let is_ddl = store::read_entry(storage, version, current_lsn)?.is_none_or(|entry| {
+            let catalogs = entry.changes.iter().map(|change| change.catalog);
             entry.database == pg_sys::MyDatabaseId.to_u32()
-                && entry.changes.iter().any(|change| change.catalog != STATISTIC)
+                && !are_statistics(catalogs.filter(|&oid| !pg_sys::IsSharedRelation(oid.into())))
         });
         if is_ddl {
             return Ok(true);
