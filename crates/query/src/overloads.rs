@@ -173,11 +173,14 @@ impl Overloads {
     /// Returns whether PostgreSQL may resolve this call to a user-defined function or operator, or by a user-defined cast.
     pub fn may_override_builtin(&self, name: &str, argument_types: impl Iterator<Item = Type>) -> bool {
         let argument_types: Vec<_> = argument_types.map(Type::erase_bounds).collect();
-        // A built-in that needs a cast to another category loses to the one that the query server resolves.
+        // A built-in that needs a cast to another category loses to the one that the query server resolves, unless that
+        // one is polymorphic, as the operators and these aggregates are for an enum.
+        let is_polymorphic_for_enums = !name.starts_with(char::is_alphabetic) || matches!(name, "min" | "max");
         let adds_candidates = |cast: &Cast| {
             cast.is_implicit
                 && argument_types.contains(&cast.source)
-                && cast.source.get_category() == cast.target.get_category()
+                && (cast.source.get_category() == cast.target.get_category()
+                    || is_polymorphic_for_enums && matches!(cast.source, Type::Enum(_)))
         };
         let is_candidate = |overload: &Overload| {
             overload.accepts_arguments(&argument_types, |source, target| self.has_implicit_cast(source, target))

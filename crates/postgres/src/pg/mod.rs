@@ -5,6 +5,7 @@ pub mod codec;
 pub mod error;
 pub mod ffi;
 pub mod huge_pages;
+pub mod input_functions;
 pub mod interrupt_hook;
 pub mod local;
 pub mod nodes;

@@ -15,6 +15,7 @@ pub unsafe fn install_plugin() {
     if (*plugin).is_null() {
         *plugin = Box::into_raw(Box::new(PLpgSQL_plugin {
             func_beg: Some(super::trigger_fields::check_trigger_fields),
+            func_end: Some(super::trigger_fields::check_trigger_fields),
             stmt_beg: Some(begin_statement),
             ..Default::default()
         }))

@@ -9,6 +9,7 @@ use pgrx::pg_sys::{self, ErrorData, MemoryContext, Node, NodeTag, Oid};
 use crate::access::executor;
 use crate::pg::error::encode_sqlstate;
 use crate::pg::ffi;
+use crate::pg::input_functions::has_unstable_input;
 use crate::pg::nodes::{calls_function, contains_node};
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 
@@ -97,6 +98,24 @@ unsafe fn is_transparent_node(node: *mut Node) -> bool {
     }
 }
 
+/// Returns whether `node` may run the constraints of a domain without a `CoerceToDomain` node.
+unsafe fn may_check_domain(node: *mut Node) -> bool {
+    match (*node).type_ {
+        NodeTag::T_CoerceViaIO | NodeTag::T_JsonExpr => has_unstable_input(pg_sys::exprType(node)),
+        NodeTag::T_FuncExpr => {
+            let call = &*node.cast::<pg_sys::FuncExpr>();
+            let is_record = |argument: *mut Node| pg_sys::exprType(argument) == pg_sys::RECORDOID;
+            [pg_sys::F_PG_INPUT_IS_VALID, pg_sys::F_PG_INPUT_ERROR_INFO].contains(&call.funcid.to_u32())
+                || has_unstable_input(call.funcresulttype)
+                // `jsonb_populate_record` takes the column types of an anonymous record from its argument.
+                || call.funcresulttype == pg_sys::RECORDOID && ffi::iter_pointers(call.args).any(is_record)
+        }
+        NodeTag::T_RangeTblFunction => ffi::iter_oids((*node.cast::<pg_sys::RangeTblFunction>()).funccoltypes)
+            .any(|type_oid| has_unstable_input(type_oid)),
+        _ => false,
+    }
+}
+
 unsafe fn may_run_procedure(node: *mut Node) -> bool {
     unsafe fn is_procedural(function: Oid) -> bool {
         let tuple = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::PROCOID as i32, function.into());
@@ -105,7 +124,7 @@ unsafe fn may_run_procedure(node: *mut Node) -> bool {
         pg_sys::ReleaseSysCache(tuple);
         language != c"internal" && language != c"c"
     }
-    !is_transparent_node(node) || calls_function(node, is_procedural)
+    !is_transparent_node(node) || may_check_domain(node) || calls_function(node, is_procedural)
 }
 
 /// Runs `evaluate`, and returns its error for the caller to raise after the preceding rows. Nothing is rolled back, so the

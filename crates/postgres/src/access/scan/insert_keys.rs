@@ -9,7 +9,7 @@ use pgrx::pg_sys::{self, Node, NodeTag, TupleTableSlot};
 
 use super::batch_locks::lock_absent_keys;
 use super::early_errors::{needs_row_order, postpone_error};
-use super::waits::may_expression_wait;
+use super::waits::{may_constraint_wait, may_expression_wait};
 use crate::access::index::{IndexKind, IndexLayout};
 use crate::access::relation::{self, TableLayout};
 use crate::access::sequence;
@@ -134,6 +134,7 @@ impl SequenceColumns {
             iter_independent_indexes(&layout, &[&positions, default_columns].concat()).next().is_some()
                 && can_compute_keys(target.ri_RelationDesc, &positions)
                 && !super::has_other_trigger(target.ri_RelationDesc, pg_sys::TRIGGER_TYPE_INSERT)
+                && !may_constraint_wait(target.ri_RelationDesc)
                 && ![plan.returningLists, plan.withCheckOptionLists]
                     .into_iter()
                     .any(|list| may_expression_wait(list.cast()));

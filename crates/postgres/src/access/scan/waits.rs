@@ -72,6 +72,15 @@ pub unsafe fn may_expression_wait(expression: *mut Node) -> bool {
     contains_node(expression, |node| calls_function(node, may_function_wait))
 }
 
+/// Returns whether `may_expression_wait` holds for a CHECK constraint of `table`.
+pub unsafe fn may_constraint_wait(table: pg_sys::Relation) -> bool {
+    let Some(constraints) = (*(*table).rd_att).constr.as_ref().filter(|all| all.num_check > 0) else { return false };
+    let checks = std::slice::from_raw_parts(constraints.check, constraints.num_check.into());
+    ffi::with_temporary_context(|| {
+        checks.iter().any(|check| may_expression_wait(pg_sys::stringToNode(check.ccbin).cast()))
+    })
+}
+
 /// Returns whether `plan` locks the rows of one table with SKIP LOCKED.
 pub unsafe fn skips_locked_rows(plan: *mut pg_sys::Plan) -> bool {
     (*plan).type_ == NodeTag::T_LockRows
@@ -107,7 +116,8 @@ unsafe fn may_action_wait(
         operation == pg_sys::CmdType::CMD_INSERT
             && super::has_other_trigger(target.ri_RelationDesc, pg_sys::TRIGGER_TYPE_INSERT)
             || operation == pg_sys::CmdType::CMD_DELETE && triggers.trig_delete_before_row
-    }) || !positions.is_empty() && may_update_wait(target.ri_RelationDesc, &positions)
+    }) || operation == pg_sys::CmdType::CMD_INSERT && may_constraint_wait(target.ri_RelationDesc)
+        || !positions.is_empty() && may_update_wait(target.ri_RelationDesc, &positions)
 }
 
 /// Returns whether an update of the columns at `positions` can wait once it has its row. A new unique key waits for its other
@@ -115,6 +125,7 @@ unsafe fn may_action_wait(
 pub unsafe fn may_update_wait(table: pg_sys::Relation, positions: &[usize]) -> bool {
     super::has_other_trigger(table, pg_sys::TRIGGER_TYPE_UPDATE)
         || may_change_unique_key(table, |position| positions.contains(&position))
+        || may_constraint_wait(table)
 }
 
 pub unsafe fn may_change_unique_key(table: pg_sys::Relation, is_assigned: impl Fn(usize) -> bool) -> bool {

@@ -16,24 +16,37 @@ use crate::pg::ffi;
 /// The most inner rows that a query server may compare with one outer row.
 const MAX_CANDIDATE_COUNT: f32 = 200.0;
 
-/// If the local plan `has_anti_join`, an outer join may stand for NOT EXISTS, as in `LEFT JOIN ... WHERE key IS NULL`.
-pub unsafe fn has_quadratic_subquery(query: *mut Query, mut has_anti_join: bool) -> bool {
-    find_quadratic_subquery(query.cast(), (&raw mut has_anti_join).cast())
+/// The means by which the local plan avoids comparing all pairs of rows.
+#[derive(Clone, Copy, Default)]
+pub struct LocalPlanFeatures {
+    /// An outer join may then stand for NOT EXISTS, as in `LEFT JOIN ... WHERE key IS NULL`.
+    pub has_anti_join: bool,
+    /// A correlated scan ends at a limit, as that of `max` in an index does, or has two correlated index bounds.
+    /// Without one, a local aggregate compares about as many pairs as a query server at worst.
+    pub has_bounded_scan: bool,
+}
+
+pub unsafe fn has_quadratic_subquery(query: *mut Query, mut features: LocalPlanFeatures) -> bool {
+    find_quadratic_subquery(query.cast(), (&raw mut features).cast())
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn find_quadratic_subquery(node: *mut Node, context: *mut c_void) -> bool {
+    let features = *context.cast::<LocalPlanFeatures>();
     match node.as_ref().map(|node| node.type_) {
         None => false,
         Some(NodeTag::T_Query) => pg_sys::query_tree_walker(node.cast(), Some(find_quadratic_subquery), context, 0),
-        Some(NodeTag::T_SubLink) if is_quadratic(&*node.cast()) => true,
-        Some(NodeTag::T_JoinExpr) if *context.cast::<bool>() && is_pairwise_outer_join(&*node.cast()) => true,
+        Some(NodeTag::T_SubLink) if is_quadratic(&*node.cast(), features) => true,
+        Some(NodeTag::T_JoinExpr) if features.has_anti_join && is_pairwise_outer_join(&*node.cast()) => true,
         Some(_) => pg_sys::expression_tree_walker(node, Some(find_quadratic_subquery), context),
     }
 }
 
-unsafe fn is_quadratic(link: &SubLink) -> bool {
+unsafe fn is_quadratic(link: &SubLink, features: LocalPlanFeatures) -> bool {
     let query = &*link.subselect.cast::<Query>();
+    if query.hasAggs && query.groupClause.is_null() && !features.has_bounded_scan {
+        return false;
+    }
     let mut has_pairwise_condition = match link.subLinkType {
         SubLinkType::ANY_SUBLINK => get_join_estimator(link.testexpr) != Some(pg_sys::F_EQJOINSEL),
         SubLinkType::ALL_SUBLINK => get_join_estimator(link.testexpr) != Some(pg_sys::F_NEQJOINSEL),
@@ -100,6 +113,7 @@ unsafe fn find_inner_key(condition: *mut Node) -> Option<*mut Node> {
 }
 
 /// Returns the number of rows with the most common value of `key`, if that is an analyzed column of a table in `query`.
+/// A join with a larger table multiplies that number by the ratio of their sizes, as a foreign key does on average.
 unsafe fn estimate_max_group_size(query: &Query, mut key: *mut Node) -> Option<f32> {
     if (*key).type_ == NodeTag::T_RelabelType {
         key = (*key.cast::<pg_sys::RelabelType>()).arg.cast();
@@ -108,5 +122,9 @@ unsafe fn estimate_max_group_size(query: &Query, mut key: *mut Node) -> Option<f
     let entry = get_range_entry(query.rtable, column.varno);
     let table = (entry.rtekind == RTEKind::RTE_RELATION).then(|| relation::open_relation(entry.relid))?;
     let statistics = ColumnStatistics::fetch_for_column(table.as_ptr(), column.varattno)?;
-    Some(statistics.row_count * statistics.max_frequency.max(1.0 / statistics.distinct_count.max(1.0)))
+    let joined_row_count = ffi::iter_pointers::<RangeTblEntry>(query.rtable)
+        .filter(|&other| (*other).rtekind == RTEKind::RTE_RELATION && (*other).relid != entry.relid)
+        .map(|other| (*relation::open_relation((*other).relid).rd_rel).reltuples)
+        .fold(statistics.row_count, f32::max);
+    Some(joined_row_count * statistics.max_frequency.max(1.0 / statistics.distinct_count.max(1.0)))
 }

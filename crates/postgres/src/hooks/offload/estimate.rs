@@ -3,7 +3,7 @@
 use pgrx::pg_sys::{self, Bitmapset, Expr, JoinType, NodeTag, Plan, PlannedStmt, Query};
 
 use super::Result;
-use super::correlation::has_quadratic_subquery;
+use super::correlation::{LocalPlanFeatures, has_quadratic_subquery};
 use super::query::get_range_entry;
 use crate::access::relation;
 use crate::pg::ffi;
@@ -22,7 +22,7 @@ pub struct ReadEstimate {
     range_parameters: *mut Bitmapset,
     /// The results of uncorrelated subqueries. The other executor parameters come from outer rows.
     constant_parameters: *mut Bitmapset,
-    has_anti_join: bool,
+    features: LocalPlanFeatures,
 }
 
 impl ReadEstimate {
@@ -44,7 +44,7 @@ impl ReadEstimate {
         } else if !pg_sys::bms_is_subset(self.range_parameters, self.constant_parameters) {
             Err("an index serves a join without an equality, for which a query server compares all pairs of rows"
                 .to_owned())
-        } else if has_quadratic_subquery(query, self.has_anti_join) {
+        } else if has_quadratic_subquery(query, self.features) {
             Err("a subquery or anti join has a condition other than an equality, for which a query server compares many pairs"
                 .to_owned())
         } else {
@@ -61,8 +61,11 @@ impl ReadEstimate {
                 self.constant_parameters = pg_sys::bms_add_member(self.constant_parameters, id);
             }
         }
-        self.has_anti_join |= matches!(node.type_, NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin)
-            && matches!((*plan.cast::<pg_sys::Join>()).jointype, JoinType::JOIN_ANTI | JoinType::JOIN_RIGHT_ANTI);
+        self.features.has_bounded_scan |=
+            node.type_ == NodeTag::T_Limit && !node.extParam.is_null() || count_parameter_bounds(plan) > 1;
+        self.features.has_anti_join |=
+            matches!(node.type_, NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin)
+                && matches!((*plan.cast::<pg_sys::Join>()).jointype, JoinType::JOIN_ANTI | JoinType::JOIN_RIGHT_ANTI);
         let mut add_child = |child| self.add_plan(statement, child, loop_count);
         match node.type_ {
             NodeTag::T_SeqScan | NodeTag::T_IndexScan | NodeTag::T_BitmapHeapScan => {
@@ -101,18 +104,31 @@ impl ReadEstimate {
     }
 }
 
-/// Returns the executor parameters in the index conditions of `scan`, unless it has an equality for a hash join.
-unsafe fn find_range_parameters(scan: *mut Plan) -> *mut Bitmapset {
-    let index_conditions = match (*scan).type_ {
+/// Returns null unless `scan` reads an index.
+unsafe fn get_index_conditions(scan: *mut Plan) -> *mut pg_sys::List {
+    match (*scan).type_ {
         NodeTag::T_IndexScan => (*scan.cast::<pg_sys::IndexScan>()).indexqualorig,
         NodeTag::T_BitmapHeapScan => (*scan.cast::<pg_sys::BitmapHeapScan>()).bitmapqualorig,
-        _ => return std::ptr::null_mut(),
-    };
-    let is_join_key = |condition: *mut Expr| {
-        (*condition).type_ == NodeTag::T_OpExpr
-            && pg_sys::get_oprjoin((*condition.cast::<pg_sys::OpExpr>()).opno).to_u32() == pg_sys::F_EQJOINSEL
-            && !collect_parameters(condition.cast()).is_null()
-    };
+        _ => std::ptr::null_mut(),
+    }
+}
+
+unsafe fn is_equality(condition: *mut Expr) -> bool {
+    (*condition).type_ == NodeTag::T_OpExpr
+        && pg_sys::get_oprjoin((*condition.cast::<pg_sys::OpExpr>()).opno).to_u32() == pg_sys::F_EQJOINSEL
+}
+
+/// Counts the index conditions of `scan` that have an executor parameter and are not equalities.
+unsafe fn count_parameter_bounds(scan: *mut Plan) -> usize {
+    ffi::iter_pointers::<Expr>(get_index_conditions(scan))
+        .filter(|&condition| !is_equality(condition) && !collect_parameters(condition.cast()).is_null())
+        .count()
+}
+
+/// Returns the executor parameters in the index conditions of `scan`, unless it has an equality for a hash join.
+unsafe fn find_range_parameters(scan: *mut Plan) -> *mut Bitmapset {
+    let index_conditions = get_index_conditions(scan);
+    let is_join_key = |condition: *mut Expr| is_equality(condition) && !collect_parameters(condition.cast()).is_null();
     let has_join_key = ffi::iter_pointers(index_conditions).chain(ffi::iter_pointers((*scan).qual)).any(is_join_key);
     if has_join_key { std::ptr::null_mut() } else { collect_parameters(index_conditions.cast()) }
 }
