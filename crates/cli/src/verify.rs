@@ -74,16 +74,16 @@ async fn verify_files(
 /// A plain copy of a bucket has the cluster id of its source, and its configuration may have the source's nodes.
 async fn check_nodes_use_bucket(config: &ClusterConfig, store: &Arc<dyn ObjectStore>) -> Result<()> {
     let reports = StatusClient::new(config)?.fetch_reports(config.iter_nodes(Role::Compute)).await;
-    let (root_uri, mut has_other_endpoint) = (get_root_uri(&config.object_store), false);
-    for report in reports.into_iter().flatten() {
-        let (endpoint, node_uri) = report.bucket_location.unzip();
+    let (root_uri, mut has_unproven_node) = (get_root_uri(&config.object_store), false);
+    for report in reports {
+        let (endpoint, node_uri) = report.and_then(|report| report.bucket_location).unzip();
         if let Some(node_uri) = node_uri.filter(|uri| *uri != root_uri) {
             bail!("the compute nodes use {node_uri}, which is not the verified {root_uri}");
         }
-        has_other_endpoint |= endpoint.as_ref() != Some(&config.object_store.endpoint);
+        has_unproven_node |= endpoint.as_ref() != Some(&config.object_store.endpoint);
     }
-    // One store can have several names.
-    if has_other_endpoint {
+    // One store can have several names, and a node that has recomputed indexes may have missed the request for its report.
+    if has_unproven_node {
         let state = LogClient::new(config, &Transport::new(config)?).call_leader(&GetControlState).await?;
         let logged_number = state.watermark.manifest_number;
         let number = ManifestReader::new(store.clone()).load_latest().await?.number;
@@ -101,18 +101,19 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
     let read_lsn = (!arguments.position.is_latest()).then_some(lsn);
     // A compute node cannot read damaged files either.
     let should_recompute = !arguments.quick && !arguments.bucket_only && errors.is_empty();
-    let indexes = if should_recompute
-        && read_lsn.is_none()
-        && let Err(cause) = check_nodes_use_bucket(&config, &store).await
-    {
-        IndexReport::for_interruption(cause)
-    } else if should_recompute {
+    let mut indexes = if should_recompute {
         // The manifest of an earlier position may precede an upgrade or a restore, which assigns the id.
-        let latest = ManifestReader::new(store).load_latest().await?;
+        let latest = ManifestReader::new(store.clone()).load_latest().await?;
         verify_indexes(&config, latest.cluster.as_ref().map(|cluster| cluster.id), read_lsn).await
     } else {
         IndexReport::default()
     };
+    if indexes.recomputed_count > 0
+        && read_lsn.is_none()
+        && let Err(cause) = check_nodes_use_bucket(&config, &store).await
+    {
+        indexes = IndexReport::for_interruption(cause);
+    }
     errors.extend(indexes.errors);
     errors.iter().for_each(|error| eprintln!("{error}"));
     ensure!(errors.is_empty(), "found {} problems in manifest {number} at watermark {watermark}", errors.len());

@@ -105,3 +105,30 @@ fn append_keys(text: &str, value: &DeValue<'_>, path: &[PathSegment], keys: &mut
         append_keys(text, child.get_ref(), &segments, keys);
     }
 }
+
+/// Returns the string values of `text`, which may have syntax errors.
+pub(super) fn list_strings(text: &str) -> Vec<String> {
+    let (mut strings, mut values) = (Vec::new(), Vec::new());
+    match text.parse() {
+        Ok(table) => values.push(toml::Value::Table(table)),
+        Err(_) => {
+            for line in text.lines() {
+                match line.parse() {
+                    Ok(table) => values.push(toml::Value::Table(table)),
+                    // The line has the error, or is part of a longer value.
+                    Err(_) => strings
+                        .extend(line.split('#').take(1).flat_map(|code| code.split(['"', '\''])).map(str::to_owned)),
+                }
+            }
+        }
+    }
+    while let Some(value) = values.pop() {
+        match value {
+            toml::Value::String(string) => strings.push(string),
+            toml::Value::Array(elements) => values.extend(elements),
+            toml::Value::Table(table) => values.extend(table.into_iter().map(|(_, value)| value)),
+            _ => {}
+        }
+    }
+    strings
+}

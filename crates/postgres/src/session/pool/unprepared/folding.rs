@@ -14,7 +14,7 @@ use super::trees::{PlanNode, is_scalar_expression, visit_nodes};
 use crate::pg::ffi;
 use crate::transaction::catalog::{find_cached_row, get_form};
 
-const SQL_LANGUAGE_OID: u32 = 14;
+pub const SQL_LANGUAGE_OID: u32 = 14;
 
 /// Points into the memory context that was current in `analyze`.
 #[derive(Default)]

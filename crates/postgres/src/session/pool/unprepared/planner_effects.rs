@@ -3,11 +3,16 @@
 //! [`super::folding`] reproduces the effects of the immutable calls in a generic plan. This module decides on the query, which
 //! still has the calls that planning removes, and the conditions whose selectivity it estimates with their values.
 
+use std::ffi::c_void;
+
+use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid, Query};
 
-use super::folding::is_foldable;
+use super::folding::{SQL_LANGUAGE_OID, is_foldable};
 use super::selectivity::has_parameter;
 use super::trees::{PlanNode, is_scalar_expression, visit_nodes};
+use crate::pg::ffi;
+use crate::transaction::catalog::{find_cached_row, get_form};
 
 /// These estimators only compare a value with the column's statistics. Others compile it as a pattern, or search with it.
 const COMPARING_ESTIMATORS: [u32; 6] = [
@@ -41,23 +46,64 @@ unsafe fn is_evaluated_for_estimate(node: *mut Node) -> bool {
         NodeTag::T_CoerceViaIO | NodeTag::T_ArrayCoerceExpr => false,
         _ => return false,
     };
-    has_parameter(node) && (has_estimator || is_stable_call_on_values(node))
+    // The result of a user's stable function can change, or become an error, with any setting or row.
+    let calls_user_function = pg_sys::check_functions_in_node(node, Some(is_user_function), std::ptr::null_mut());
+    (has_parameter(node) && has_estimator)
+        || ((has_parameter(node) || calls_user_function) && is_stable_call_on_values(node))
+        || (calls_user_function && calls_sql_function(node))
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn is_user_function(function: Oid, _context: *mut c_void) -> bool {
+    function.to_u32() >= pg_sys::FirstNormalObjectId
+}
+
+/// The planner may inline such a function, whose body this module does not see.
+unsafe fn calls_sql_function(node: *mut Node) -> bool {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn is_sql_function(function: Oid, _context: *mut c_void) -> bool {
+        function.to_u32() >= pg_sys::FirstNormalObjectId
+            && find_cached_row(pg_sys::SysCacheIdentifier::PROCOID, function)
+                .is_none_or(|tuple| get_form::<pg_sys::FormData_pg_proc>(tuple).prolang.to_u32() == SQL_LANGUAGE_OID)
+    }
+    pg_sys::check_functions_in_node(node, Some(is_sql_function), std::ptr::null_mut())
+}
+
+/// Returns whether a subquery in FROM or WITH of `query` outputs a value. The planner substitutes it for that column, which can
+/// turn any expression above into a call on values. Nothing is above the source of an INSERT.
+unsafe fn has_value_column(query: &Query) -> bool {
+    let list_entries = |query: &Query| ffi::iter_pointers::<pg_sys::RangeTblEntry>(query.rtable);
+    let subqueries =
+        list_entries(query).filter(|_| query.commandType != pg_sys::CmdType::CMD_INSERT).map(|entry| (*entry).subquery);
+    let common_tables =
+        ffi::iter_pointers::<pg_sys::CommonTableExpr>(query.cteList).map(|clause| (*clause).ctequery.cast::<Query>());
+    let mut selects = subqueries
+        .chain(common_tables)
+        .filter_map(|subquery| subquery.as_ref())
+        .filter(|subquery| subquery.commandType == pg_sys::CmdType::CMD_SELECT);
+    selects.any(|select| {
+        has_parameter(select.targetList) || list_entries(select).any(|entry| has_parameter((*entry).values_lists))
+    })
 }
 
 /// Returns whether an estimate of `query` does more with a value than compare it.
 pub unsafe fn has_evaluated_estimate(query: *mut Query) -> bool {
-    let mut clauses: Vec<*mut Node> = Vec::new();
+    let (mut clauses, mut is_found): (Vec<*mut Node>, _) = (Vec::new(), false);
     visit_nodes(query.cast(), &mut |node| {
         if let Some(level) = node.cast::<Query>().as_ref().filter(|_| (*node).type_ == NodeTag::T_Query) {
             clauses.extend([level.jointree.cast(), level.havingQual, level.limitCount, level.limitOffset]);
+            clauses.extend(
+                ffi::iter_pointers::<pg_sys::RangeTblEntry>(level.rtable).map(|entry| (*entry).securityQuals.cast()),
+            );
+            is_found |= has_value_column(level);
             // The planner substitutes a subquery's columns into the conditions above it.
             clauses.extend((node != query.cast()).then_some(level.targetList.cast()));
         } else if (*node).type_ == NodeTag::T_FuncExpr && (*node.cast::<pg_sys::FuncExpr>()).funcretset {
             let call = &*node.cast::<pg_sys::FuncExpr>();
+            is_found |= calls_sql_function(node);
             clauses.extend((pg_sys::get_func_support(call.funcid) != Oid::INVALID).then_some(call.args.cast()));
         }
     });
-    let mut is_found = false;
     clauses.into_iter().for_each(|clause| visit_nodes(clause, &mut |node| is_found |= is_evaluated_for_estimate(node)));
     is_found
 }
