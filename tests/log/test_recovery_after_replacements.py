@@ -27,10 +27,12 @@ class Notes:
 
 
 def wait_for_three_members(cluster: Cluster) -> list[str]:
+    """There are four if a member has returned just after the addition of its replacement."""
+
     def list_confirmed_members() -> list[str] | None:
         confirmed = [row[0] for row in list_member_rows(cluster) if row[1] in ("leader", "confirmed")]
         members = list_leader_members(cluster)
-        return members if len(members) == 3 and set(members) <= set(confirmed) else None
+        return members if len(members) >= 3 and set(members) <= set(confirmed) else None
 
     return wait_until(list_confirmed_members, "three confirmed members")
 
@@ -61,10 +63,10 @@ def override_log(notes: Notes) -> None:
     cluster, members = notes.cluster, wait_for_three_members(notes.cluster)
     notes.insert_note()
     cluster.kill_node(*members)
-    cluster.restart_node(*members[:2], is_waiting=False)
-    wait_for_log_nodes(cluster, members[:2])
+    cluster.restart_node(*members[:-1], is_waiting=False)
+    wait_for_log_nodes(cluster, members[:-1])
     cluster.run_command("log accept-data-loss-risk")
-    cluster.restart_node(members[2])
+    cluster.restart_node(members[-1])
 
 
 def restore_cluster(cluster: Cluster, *options: object) -> None:

@@ -1,5 +1,7 @@
 """`waterline log accept-data-loss-risk` loses nothing if a running member of the log has its current disk."""
 
+import time
+
 import pytest
 
 from harness import Cluster, CommandError
@@ -34,6 +36,8 @@ def start_log_nodes(cluster: Cluster, node_names: list[str]) -> None:
 
 def check_override_keeps_orders(cluster: Cluster) -> None:
     cluster.run_command("log accept-data-loss-risk")
+    # A wrong election could still follow the right one.
+    time.sleep(3)
     assert cluster.query("SELECT count(*) FROM orders") == [(ROW_COUNT,)]
     assert {"log-0", "log-3"} <= set(list_leader_members(cluster))
 

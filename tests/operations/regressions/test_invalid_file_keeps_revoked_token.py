@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, wait_until
-from harness.rotation import CATALOG_PATH, accepts_token
+from harness.rotation import CATALOG_PATH, REVOCATION_SECONDS, accepts_token
 
 REMOVED_TOKEN, KEPT_TOKEN = "leaked-token-of-ana", "private-token-of-bob"
 USERS = ", ".join(
@@ -32,6 +32,6 @@ def test_invalid_file_revokes_absent_tokens(start_cluster, mistake: str) -> None
     new_text = text.replace(REMOVED_TOKEN, "replaced-token-of-ana").replace(shared_token, "replaced-shared-token")
     cluster.replace_config(f"{new_text}\n{mistake}\n")
     try:
-        wait_until(lambda: list_accepted_tokens() == [KEPT_TOKEN], "the revocation", 30)
+        wait_until(lambda: list_accepted_tokens() == [KEPT_TOKEN], "the revocation", REVOCATION_SECONDS)
     finally:
         cluster.replace_config(text)

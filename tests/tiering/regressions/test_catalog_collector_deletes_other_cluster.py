@@ -1,5 +1,7 @@
 """The collection of one cluster's Iceberg metadata must delete no file of another cluster in the same bucket."""
 
+import time
+
 import psycopg
 import pytest
 
@@ -32,6 +34,8 @@ def clusters_by_prefix(start_shared_cluster) -> dict[str, Cluster]:
     first.tier()
     first.query("SELECT * FROM reports", "duckdb")
     wait_until(lambda: not first.list_objects("iceberg/*/snap-*.avro"), "a collection", timeout_seconds=200)
+    # A wrong deletion could still follow in the same collection.
+    time.sleep(2)
     return clusters
 
 
