@@ -16,6 +16,8 @@ CREATE TABLE batches (id int PRIMARY KEY);
 CREATE FUNCTION is_due(due_on date, day text) RETURNS boolean STABLE LANGUAGE sql
     RETURN due_on < to_date(day, 'YYYY-MM-DD');
 CREATE FUNCTION get_batch_id(id int, divisor int) RETURNS int STABLE LANGUAGE sql RETURN id + 10 / divisor;
+CREATE FUNCTION list_orders(pattern text) RETURNS SETOF orders STABLE LANGUAGE sql
+    AS 'SELECT * FROM orders WHERE id = 5000 AND state ~ pattern';
 ANALYZE orders"""
 WARM_UP_COUNT = 30
 # The statement, a valid value, an invalid value, and PostgreSQL's SQLSTATE for the invalid one.
@@ -33,6 +35,7 @@ CASES = {
         "0",
         "22012",
     ),
+    "inlined_table_function": ("SELECT * FROM list_orders('{}')", "op.*", "(", "2201B"),
     "with_query_column": (
         "WITH input AS (SELECT '{}'::text AS day) UPDATE orders SET state = state FROM input "
         "WHERE id = 7 AND (state = 'open' OR due_on < to_date(day, 'YYYY-MM-DD'))",

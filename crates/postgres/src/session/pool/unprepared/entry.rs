@@ -154,6 +154,7 @@ impl Entry {
                 list_plan_nodes(statement).filter(|_| !statement.transientPlan && !has_children(&generic.locks))?;
             nodes.iter().all(|node| selectivity::is_independent_of_values(statement, node)).then_some(())?;
             (!planner_effects::has_removed_call(self.get_query()?, &nodes)).then_some(())?;
+            (!planner_effects::has_evaluated_filter(&nodes)).then_some(())?;
             generic.folding = Folding::analyze(&nodes)?;
             Some(generic)
         });

@@ -100,11 +100,19 @@ pub unsafe fn has_evaluated_estimate(query: *mut Query) -> bool {
             clauses.extend((node != query.cast()).then_some(level.targetList.cast()));
         } else if (*node).type_ == NodeTag::T_FuncExpr && (*node.cast::<pg_sys::FuncExpr>()).funcretset {
             let call = &*node.cast::<pg_sys::FuncExpr>();
-            is_found |= calls_sql_function(node);
             clauses.extend((pg_sys::get_func_support(call.funcid) != Oid::INVALID).then_some(call.args.cast()));
         }
     });
     clauses.into_iter().for_each(|clause| visit_nodes(clause, &mut |node| is_found |= is_evaluated_for_estimate(node)));
+    is_found
+}
+
+/// Returns whether a filter of a generic plan has such an estimate. Only the plan has those of an inlined function in FROM.
+pub unsafe fn has_evaluated_filter(nodes: &[PlanNode]) -> bool {
+    let mut is_found = false;
+    for node in nodes {
+        visit_nodes((*node.plan).qual.cast(), &mut |child| is_found |= is_evaluated_for_estimate(child));
+    }
     is_found
 }
 
