@@ -5,9 +5,11 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use pg_query::protobuf::Token;
 
+use crate::PermanentError;
 use crate::settings::quote_literal;
 
 const HEADER_PREFIX: &str = "-- Name: ";
+const OWNER_SEPARATOR: &str = "; Owner: ";
 /// Newer minor versions keep this option in every column, and their own `pg_dump` omits it.
 const INTERNAL_OPTION: &str = "pg_attver";
 
@@ -23,7 +25,7 @@ pub struct DumpEntry {
 impl DumpEntry {
     fn from_header(header: &str) -> Self {
         // The earlier fields may contain any text.
-        let (header, owner_name) = header.rsplit_once("; Owner: ").unwrap_or((header, "-"));
+        let (header, owner_name) = header.rsplit_once(OWNER_SEPARATOR).unwrap_or((header, "-"));
         let (name, fields) = header.split_once("; Type: ").unwrap_or((header, ""));
         let description = match fields.split_once("; Schema: ").unwrap_or((fields, "-")) {
             (kind, "-") => format!("{kind} {name}"),
@@ -58,6 +60,18 @@ fn format_statement(dump: &str, tokens: &[Range<usize>]) -> String {
     }
 }
 
+/// Fails if the statement of `tokens` assigns an owner whose name a header, which quotes nothing, cannot represent.
+fn check_owner_name(dump: &str, tokens: &[Range<usize>]) -> Result<()> {
+    let [.., keyword, preposition, name, _] = tokens else { return Ok(()) };
+    let [keyword, preposition, name] = [keyword, preposition, name].map(|range| &dump[range.clone()]);
+    let is_ambiguous = name == "\"-\"" || name.contains(OWNER_SEPARATOR) || name.contains(['\n', '\r']);
+    anyhow::ensure!(
+        !(is_ambiguous && (keyword, preposition) == ("OWNER", "TO")),
+        PermanentError(format!("the name of the owner {name} is ambiguous in the output of pg_dump; rename the role"))
+    );
+    Ok(())
+}
+
 /// Returns an entry for each object, after one for the session's settings.
 pub fn split_dump(dump: &str) -> Result<Vec<DumpEntry>> {
     let mut entries = vec![DumpEntry::from_header("settings; Type: session")];
@@ -72,6 +86,7 @@ pub fn split_dump(dump: &str) -> Result<Vec<DumpEntry>> {
         }
         statement_tokens.push(range);
         if token.token == Token::Ascii59 as i32 {
+            check_owner_name(dump, &statement_tokens)?;
             let statement = format_statement(dump, &std::mem::take(&mut statement_tokens));
             if !statement.is_empty() {
                 entries.last_mut().expect("the first entry exists").statements += &(statement + "\n");

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from harness.migration import create_migration
 from harness.stock_postgres import run_stock_postgres
 
@@ -15,16 +17,25 @@ SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
 WHERE backend_type = 'walsender' AND state = 'idle in transaction'"""
 
 
-def test_copy_restarts_after_loss_of_snapshot(shared_cluster, fail_points, tmp_path: Path) -> None:
+@pytest.mark.parametrize("finished_task_count", [0, 1])
+def test_copy_restarts_after_loss_of_snapshot(
+    shared_cluster, fail_points, tmp_path: Path, finished_task_count: int
+) -> None:
     with (
         run_stock_postgres("wal_level=logical") as server_url,
-        create_migration(shared_cluster, server_url, "shop", tmp_path) as migration,
+        create_migration(shared_cluster, server_url, f"shop_{finished_task_count}", tmp_path) as migration,
     ):
         migration.query_source(SCHEMA)
         fail_points.enable_point(POINT_NAME)
         command = migration.spawn_command("start", "--source", migration.source_url, "--jobs=1")
         fail_points.wait_for_pause(POINT_NAME)
+        for _ in range(finished_task_count):
+            fail_points.enable_point(POINT_NAME)
+            fail_points.resume_thread(POINT_NAME)
+            fail_points.wait_for_pause(POINT_NAME)
         assert migration.query_source(TERMINATE_EXPORTER) == [(True,)]
+        # The first task has these rows, and the next snapshot does not.
+        migration.query_source("DELETE FROM orders WHERE id < 50")
         fail_points.resume_thread(POINT_NAME)
         output, _ = command.communicate()
         assert migration.get_status()["phase"] == "following", output

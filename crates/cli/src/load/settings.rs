@@ -28,6 +28,21 @@ pub fn quote_literal(text: &str) -> String {
     format!("E'{}'", text.replace('\\', r"\\").replace('\'', "''"))
 }
 
+/// A stored setting may name an object that was dropped. A login ignores it.
+async fn is_setting_valid(config: &ClusterConfig, database: &str, name: &str, value: &str) -> Result<bool> {
+    const REJECTION_MESSAGE: &str = "the stored setting was rejected";
+    let block = format!(
+        "BEGIN PERFORM pg_catalog.set_config({}, {}, true);
+        EXCEPTION WHEN invalid_parameter_value OR undefined_object THEN RAISE '{REJECTION_MESSAGE}'; END",
+        quote_literal(name),
+        quote_literal(value)
+    );
+    match run_query(config, database, &format!("DO {}", quote_literal(&block))).await {
+        Err(error) if error.to_string().contains(REJECTION_MESSAGE) => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
 #[derive(Default)]
 pub struct OwnerSettings(BTreeMap<String, String>);
 
@@ -35,7 +50,18 @@ impl OwnerSettings {
     /// `owner` is quoted for SQL.
     pub async fn fetch_settings(config: &ClusterConfig, database: &str, owner: &str) -> Result<Self> {
         let output = run_query(config, database, &SETTINGS_QUERY.replace("$OWNER", &quote_literal(owner))).await?;
-        Ok(Self(serde_json::from_str::<Vec<(String, String)>>(&output)?.into_iter().collect()))
+        let mut settings = BTreeMap::new();
+        for (name, value) in serde_json::from_str::<Vec<(String, String)>>(&output)? {
+            // A `search_path` may name missing schemas.
+            if name == "search_path" || is_setting_valid(config, database, &name, &value).await? {
+                settings.insert(name, value);
+            } else {
+                eprintln!(
+                    "warning: the owner's setting {name} = {value:?} is invalid in this database, and is ignored"
+                );
+            }
+        }
+        Ok(Self(settings))
     }
 
     /// The owner controls the `search_path` after this script, so later statements must qualify their names.

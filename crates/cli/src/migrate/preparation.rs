@@ -11,7 +11,7 @@ use super::continuity::{SLOT_FILE, create_recorded_slot};
 use super::report::open_maintenance_connection;
 use super::state::Migration;
 
-const SUSPEND_OBJECTS: &str = include_str!("suspend_objects.sql");
+pub const SUSPEND_OBJECTS: &str = include_str!("suspend_objects.sql");
 pub const REMOVE_PROGRESS_SCHEMA: &str = "
 DO $$ DECLARE statement text; BEGIN
     IF to_regnamespace('waterline_migration') IS NULL THEN RETURN; END IF;

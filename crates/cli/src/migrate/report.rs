@@ -9,6 +9,7 @@ use waterline_migration::target::{Connection, INVALID_CATALOG_NAME};
 use waterline_migration::{get_sqlstate, is_permanent};
 
 use super::locale::SourceDatabase;
+use super::preparation::SUSPEND_OBJECTS;
 use super::schema::compare_column_orders;
 use super::settings::{SettingsDescription, find_rejected_settings};
 use super::state::Migration;
@@ -39,6 +40,7 @@ pub async fn open_maintenance_connection(migration: &Migration) -> Result<Connec
 /// Restores the schema into a scratch database. An error that several objects have is reported for the first.
 /// Also returns the names of the source's settings that the target rejects.
 async fn try_schema(migration: &Migration) -> Result<(Vec<Finding>, Vec<String>)> {
+    let dump_entries = split_dump(&migration.plan.schema_dump)?;
     let path_hash = xxhash_rust::xxh3::xxh3_64(migration.directory.path.as_os_str().as_encoded_bytes());
     let (maintenance, name) = (open_maintenance_connection(migration).await?, format!("waterline_trial_{path_hash:x}"));
     let drop_statement = format!("DROP DATABASE IF EXISTS {name} (FORCE)");
@@ -60,15 +62,24 @@ async fn try_schema(migration: &Migration) -> Result<(Vec<Finding>, Vec<String>)
         maintenance.execute_script(&format!("CREATE DATABASE {name} TEMPLATE template0")).await?;
     }
     let connection = migration.target.with_name(&name).open_connection().await?;
-    for entries in split_dump(&migration.plan.schema_dump)?.chunks(OBJECTS_PER_TRANSACTION) {
+    let mut is_restored = true;
+    for entries in dump_entries.chunks(OBJECTS_PER_TRANSACTION) {
         match connection.execute_script(&join_scripts(entries)).await {
             Err(error) if is_refusal(&error) => {
                 for entry in entries {
-                    record_result(&entry.description, connection.execute_script(&entry.format_script()).await)?;
+                    is_restored &=
+                        record_result(&entry.description, connection.execute_script(&entry.format_script()).await)?;
                 }
             }
             result => result?,
         }
+    }
+    if is_restored {
+        let script = format!("CREATE SCHEMA waterline_migration; {SUSPEND_OBJECTS}");
+        record_result(
+            "the suspension of NOT VALID constraints and triggers",
+            connection.execute_script(&script).await,
+        )?;
     }
     let mut findings = compare_column_orders(migration, &connection).await?;
     findings.extend(refusals.into_iter().map(|message| Finding { is_refusal: true, message }));

@@ -14,6 +14,25 @@ WITH RECURSIVE type_parts (whole, part) AS (
     SELECT relations.*, indkey FROM relations LEFT JOIN pg_index ON indrelid = oid AND indimmediate AND indisvalid
         AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
     WHERE relkind = 'r' AND NOT is_member
+), restricted_calls (classid, objid, function_oid) AS (
+    SELECT classid, objid, pg_proc.oid FROM pg_depend
+    LEFT JOIN pg_operator ON (refclassid, refobjid) = ('pg_operator'::regclass, pg_operator.oid)
+    JOIN pg_proc ON pg_proc.oid = CASE refclassid WHEN 'pg_proc'::regclass THEN refobjid ELSE oprcode::oid END
+    WHERE proacl IS NOT NULL
+), check_calls AS (
+    SELECT conrelid, contypid, function_oid FROM restricted_calls
+    JOIN pg_constraint ON (classid, objid) = ('pg_constraint'::regclass, oid) WHERE contype = 'c' AND convalidated
+), type_calls (type_oid, function_oid) AS (
+    SELECT contypid, function_oid FROM check_calls WHERE contypid <> 0
+    UNION SELECT whole, function_oid FROM type_parts JOIN type_calls ON part = type_oid
+), table_calls (table_oid, function_oid) AS (
+    -- The functions without default privileges that the insertion of a row calls.
+    SELECT conrelid, function_oid FROM check_calls
+    UNION SELECT typrelid, function_oid FROM type_calls JOIN pg_type ON oid = type_oid
+    UNION SELECT coalesce(indrelid, objid), function_oid FROM restricted_calls LEFT JOIN pg_index ON indexrelid = objid
+    WHERE classid = 'pg_class'::regclass
+    UNION SELECT adrelid, function_oid FROM restricted_calls JOIN pg_attrdef ON (classid, objid) = ('pg_attrdef'::regclass, oid)
+    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's'
 )
 SELECT true AS is_refusal, 'wal_level is ' || current_setting('wal_level') || '; set it to logical' AS message
 WHERE current_setting('wal_level') <> 'logical'
@@ -38,6 +57,9 @@ JOIN pg_depend ON (classid, objid, refclassid) = ('pg_rewrite'::regclass, pg_rew
 JOIN pg_class AS input ON input.oid = refobjid AND input.oid <> reader.oid AND input.relkind IN ('r', 'p', 'v', 'm', 'f')
 WHERE reader.relkind = 'm' AND reader.relispopulated AND refobjsubid <> 0
     AND NOT (input.relispopulated AND has_column_privilege(reader.relowner, input.oid, refobjsubid::int2, 'SELECT'))
+UNION ALL SELECT true, format('the rows of %s are written as its owner, who may not execute %s; run GRANT EXECUTE ON FUNCTION %2$s TO %3$s',
+    name, function_oid::regprocedure, relowner::regrole)
+FROM tables JOIN table_calls ON table_oid = oid WHERE NOT has_function_privilege(relowner, function_oid, 'EXECUTE')
 UNION ALL SELECT true, format('the role %I cannot publish %s; grant it the role %s', current_user, name, relowner::regrole)
 FROM tables WHERE NOT pg_has_role(relowner, 'USAGE')
 UNION ALL SELECT true, format('the role %I cannot read all of %s; it needs SELECT and BYPASSRLS', current_user, name)

@@ -12,25 +12,41 @@ use waterline_migration::target::Connection;
 use super::report::Finding;
 use super::state::Plan;
 
-/// A setting of the database precedes that of the session, which the connecting role may have overridden.
+/// A session shows the server's value only if neither its role nor its client overrides it. Otherwise the value is that of
+/// ALTER ROLE ALL, of the configuration files (`$FILE_SETTINGS`) or the built-in default.
 const SETTINGS_QUERY: &str = "
-WITH own (name, value) AS (
-    SELECT lower(split_part(setting, '=', 1)), substr(setting, strpos(setting, '=') + 1)
-    FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, unnest(setconfig) AS setting
-    WHERE datname = current_database() AND setrole = 0
+WITH stored (is_own, name, value) AS (
+    SELECT setdatabase <> 0, lower(split_part(setting, '=', 1)), substr(setting, strpos(setting, '=') + 1)
+    FROM pg_db_role_setting, unnest(setconfig) AS setting
+    WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+), own AS (
+    SELECT name, value FROM stored WHERE is_own
 ), names (name) AS (
     SELECT unnest('{timezone,timezone_abbreviations,default_text_search_config,datestyle,intervalstyle,extra_float_digits,
         bytea_output,xmlbinary,lc_monetary,lc_numeric,lc_time}'::text[])
     UNION SELECT name FROM own WHERE name LIKE '%.%' AND name NOT LIKE 'waterline.%'
+), overridden (name, server_value) AS (
+    SELECT lower(name), coalesce((SELECT file.setting FROM $FILE_SETTINGS AS file WHERE lower(file.name) = lower(pg_settings.name)
+        AND error IS NULL ORDER BY seqno DESC LIMIT 1), boot_val, CASE name WHEN 'timezone_abbreviations' THEN 'Default' END)
+    FROM pg_settings WHERE source IN ('user', 'database user', 'client')
+), resolved AS MATERIALIZED (
+    SELECT name, coalesce(own.value, global.value, server_value, current_setting(name)) AS value,
+        server_value IS NOT NULL AS is_overridden, coalesce(own.value, global.value) IS NOT NULL AS is_stored
+    FROM names LEFT JOIN own USING (name) LEFT JOIN overridden USING (name)
+    LEFT JOIN (SELECT name, value FROM stored WHERE NOT is_own) AS global USING (name)
 )
 SELECT json_build_object(
-    'values', (SELECT json_object_agg(name, coalesce(value, current_setting(name))) FROM names LEFT JOIN own USING (name)),
+    'values', (SELECT json_object_agg(name, value) FROM resolved),
+    'inferred_names', ARRAY(SELECT name FROM resolved WHERE is_overridden AND NOT is_stored),
     'own_names', ARRAY(SELECT name FROM own),
     'search_path', coalesce((SELECT value FROM own WHERE name = 'search_path'), '\"$user\", public'),
-    'money_scale', scale(0::money::numeric),
+    'money_scale', (SELECT CASE WHEN NOT is_overridden THEN scale(0::money::numeric)
+        WHEN set_config(name, value, true) IS NOT NULL THEN scale(0::money::numeric) END FROM resolved WHERE name = 'lc_monetary'),
     'has_money', EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype)
         UNION ALL SELECT FROM pg_type WHERE typbasetype IN ('money'::regtype, 'money[]'::regtype)
         UNION ALL SELECT FROM pg_range WHERE rngsubtype = 'money'::regtype))::text";
+const FILE_PRIVILEGE_QUERY: &str = "SELECT has_table_privilege('pg_file_settings', 'SELECT') AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')";
+const EMPTY_FILE_SETTINGS: &str = "(SELECT '' AS name, '' AS setting, '' AS error, 0 AS seqno WHERE false)";
 /// Index keys and generated columns may depend on these, so the application's sessions must keep them.
 const COPIED_NAMES: [&str; 3] = ["timezone", "timezone_abbreviations", "default_text_search_config"];
 const MONETARY_NAME: &str = "lc_monetary";
@@ -42,6 +58,10 @@ pub struct SettingsDescription {
     values: BTreeMap<String, String>,
     /// Those of ALTER DATABASE.
     own_names: Vec<String>,
+    /// Those whose server value the session's own value hides.
+    inferred_names: Vec<String>,
+    #[serde(skip)]
+    can_read_files: bool,
     search_path: String,
     /// A `money` value is an integer, and `lc_monetary` has its number of fractional digits.
     money_scale: u32,
@@ -50,12 +70,16 @@ pub struct SettingsDescription {
 
 impl SettingsDescription {
     pub async fn fetch_from_source(source: &Source) -> Result<Self> {
-        Ok(serde_json::from_str(&source.run_with_default_settings(SETTINGS_QUERY).await?)?)
+        let can_read_files = source.run_script(FILE_PRIVILEGE_QUERY).await? == "t";
+        let file_settings = if can_read_files { "pg_file_settings" } else { EMPTY_FILE_SETTINGS };
+        let output = source.run_with_default_settings(&SETTINGS_QUERY.replace("$FILE_SETTINGS", file_settings)).await?;
+        Ok(Self { can_read_files, ..serde_json::from_str(&output)? })
     }
 
     /// `connection` must have the default settings.
     pub async fn fetch_from_target(connection: &Connection) -> Result<Self> {
-        Ok(serde_json::from_str(connection.query_rows(SETTINGS_QUERY, &[]).await?[0].get(0))?)
+        let query = SETTINGS_QUERY.replace("$FILE_SETTINGS", "pg_file_settings");
+        Ok(serde_json::from_str(connection.query_rows(&query, &[]).await?[0].get(0))?)
     }
 
     pub fn to_settings(&self) -> SourceSettings {
@@ -77,9 +101,21 @@ impl SettingsDescription {
         (self.has_money && self.money_scale != target.money_scale).then_some(Finding { is_refusal: true, message })
     }
 
+    /// A value that the target database would keep is refused if it is only a guess.
+    fn report_inferred_value(&self, name: &str) -> Finding {
+        let is_persistent = COPIED_NAMES.contains(&name) || name == MONETARY_NAME && self.has_money;
+        let origin = if self.can_read_files { "the configuration files or the default" } else { "the default" };
+        let message = format!(
+            "the role or the options of --source override {name}, so the server's value is assumed to be {:?}, from {origin}; \
+             to use the actual value, remove the override or set it with ALTER DATABASE",
+            self.values[name]
+        );
+        Finding { is_refusal: is_persistent && !self.can_read_files, message }
+    }
+
     /// Removes `rejected_names` from `plan`, and adds the settings that the target database lacks.
     pub fn adapt_plan(&self, plan: &mut Plan, target: &Self, rejected_names: &[String]) -> Vec<Finding> {
-        let mut findings = Vec::new();
+        let mut findings = Vec::from_iter(self.inferred_names.iter().map(|name| self.report_inferred_value(name)));
         for (name, value) in &self.values {
             let (is_rejected, target_value) = (rejected_names.contains(name), target.values.get(name));
             let can_copy = !is_rejected && !target.own_names.contains(name);
