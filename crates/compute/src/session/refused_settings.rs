@@ -67,7 +67,9 @@ impl PooledSession {
             for command in iter_commands(call.text) {
                 match command {
                     Command::Rollback => statements.retain(|_, is_in_block| !*is_in_block),
-                    Command::Begin(..) | Command::Commit => {}
+                    // A later ROLLBACK belongs to another block.
+                    Command::Commit => statements.values_mut().for_each(|is_in_block| *is_in_block = false),
+                    Command::Begin(..) => {}
                     // The rest of the text may end the block.
                     Command::Other if is_block_failed && !call.text.contains(&b';') => {}
                     Command::Set if is_block_failed => {}

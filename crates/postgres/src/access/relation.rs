@@ -22,8 +22,8 @@ use crate::pg::codec::RowCodec;
 use crate::pg::error::Report;
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
-use crate::transaction::past;
 pub use crate::transaction::past::get_past_lsn;
+use crate::transaction::{past, snapshot};
 
 pub struct TableLayout {
     pub id: TableId,
@@ -125,6 +125,18 @@ unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
     })
 }
 
+/// The planner hides a primary key that did not key the storage at a fixed position. A nested READ COMMITTED query has a plan
+/// that may use it, so it gets no such storage.
+#[cold]
+unsafe fn can_search_by_row_key(layout: &TableLayout, lsn: Lsn) -> bool {
+    let was_row_key = |key: &Rc<IndexLayout>| {
+        past::was_primary_key(key.oid, lsn) && past::has_same_row_types(open_relation(key.oid).as_ptr(), lsn)
+    };
+    snapshot::get_fixed_lsn().is_some()
+        || !snapshot::is_in_nested_query()
+        || ffi::with_temporary_context(|| layout.primary_key.as_ref().is_none_or(was_row_key))
+}
+
 /// Returns the layout of the storage that `table` had at `lsn`, if that is another one and the transaction only reads it.
 #[cold]
 unsafe fn find_past_layout(table: Relation, lsn: Lsn) -> Option<Rc<TableLayout>> {
@@ -156,7 +168,9 @@ unsafe fn find_past_layout(table: Relation, lsn: Lsn) -> Option<Rc<TableLayout>>
 
 #[inline]
 pub unsafe fn get_layout(table: Relation) -> Rc<TableLayout> {
-    if let Some(layout) = get_past_lsn().and_then(|lsn| find_past_layout(table, lsn)) {
+    if let Some(lsn) = get_past_lsn()
+        && let Some(layout) = find_past_layout(table, lsn).filter(|layout| can_search_by_row_key(layout, lsn))
+    {
         return layout;
     }
     let cached_layout = CACHE.borrow().as_ref().and_then(|cache| cache.layouts.get(&(*table).rd_id).cloned());

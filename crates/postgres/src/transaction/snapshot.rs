@@ -332,13 +332,17 @@ unsafe fn use_position(epoch: Epoch, current_lsn: Lsn) -> Lsn {
 /// its statement can instead follow the DDL that it has waited for.
 ///
 /// Only an outermost query may do that. It locks its tables before it starts, so those waits preceded its execution, as
-/// they precede the snapshot of a simple query. A nested query reads the earlier storage, or fails.
+/// they precede the snapshot of a simple query. A nested query reads the earlier storage, or fails, unless PostgreSQL would show
+/// it an empty table.
 #[inline]
 unsafe fn skip_positions_before_rewrite(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) {
     let Some(epoch) = is_mvcc(snapshot).then(|| get_statement_epoch(snapshot)).flatten() else { return };
     while let Some(position) = epochs::find_position(epoch).filter(|position| !position.is_used) {
         let current_lsn = get_current_lsn();
-        if is_in_nested_query() || past::exists_at(table, position.lsn) || !past::exists_at(table, current_lsn) {
+        if past::exists_at(table, position.lsn)
+            || (is_in_nested_query() && !past::has_converted_column(table, position.lsn))
+            || !past::exists_at(table, current_lsn)
+        {
             return;
         }
         epochs::discard_unused_position(epoch);

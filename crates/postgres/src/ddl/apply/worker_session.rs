@@ -4,6 +4,8 @@ use std::ffi::CStr;
 
 use pgrx::pg_sys::{self, GucContext, GucSource, Oid};
 
+use crate::ddl::statements::databases::BOOTSTRAP_SUPERUSER;
+
 const DISABLED_PARAMETERS: [&CStr; 4] =
     [c"lock_timeout", c"statement_timeout", c"transaction_timeout", c"default_transaction_read_only"];
 /// ANALYZE must sample as it does in the database's other sessions.
@@ -11,6 +13,17 @@ const INHERITED_PARAMETER: &CStr = c"default_statistics_target";
 
 unsafe fn override_parameter(name: &CStr, value: &CStr) {
     pg_sys::SetConfigOption(name.as_ptr(), value.as_ptr(), GucContext::PGC_SUSET, GucSource::PGC_S_OVERRIDE);
+}
+
+/// Two parameters have an empty built-in value, which cannot be assigned.
+unsafe fn restore_parameter(name: &CStr, server_value: &CStr) {
+    if name == c"session_authorization" {
+        pg_sys::StartTransactionCommand();
+        override_parameter(name, CStr::from_ptr(pg_sys::GetUserNameFromId(BOOTSTRAP_SUPERUSER.into(), false)));
+        pg_sys::CommitTransactionCommand();
+    } else {
+        override_parameter(name, if name == c"lc_messages" && server_value.is_empty() { c"C" } else { server_value });
+    }
 }
 
 /// Connects to `database`, and undoes the settings of ALTER DATABASE and ALTER ROLE, such as `role`. Only
@@ -30,7 +43,7 @@ pub unsafe fn start_worker_session(database: u32) {
     for (parameter, value) in server_values {
         let name = CStr::from_ptr((*parameter).name);
         if catalog_sources.contains(&(*parameter).source) && name != INHERITED_PARAMETER {
-            override_parameter(name, &value);
+            restore_parameter(name, &value);
         }
     }
     DISABLED_PARAMETERS.into_iter().for_each(|name| override_parameter(name, c"0"));

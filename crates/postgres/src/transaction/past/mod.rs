@@ -153,6 +153,20 @@ pub unsafe fn has_same_row_format(table: Relation, lsn: Lsn) -> bool {
     has_same_row_types(table, lsn) && has_same_enum_labels(&list_nested_types(table), lsn)
 }
 
+/// Returns whether the values of a column were converted to another type above `lsn`. PostgreSQL then shows a snapshot at `lsn`
+/// no row of `table`.
+#[cold]
+pub unsafe fn has_converted_column(table: Relation, lsn: Lsn) -> bool {
+    with_temporary_context(|| {
+        let old_columns =
+            PastCatalog(lsn).list_forms::<FormData_pg_attribute>(catalog::ATTRIBUTE, Some((*table).rd_id));
+        get_attributes((*table).rd_att).iter().filter(|column| !column.attisdropped).any(|column| {
+            let old_column = old_columns.iter().find(|old_column| old_column.attnum == column.attnum);
+            old_column.is_some_and(|old| !pg_sys::IsBinaryCoercible(old.atttypid, column.atttypid))
+        })
+    })
+}
+
 unsafe fn has_same_enum_labels(types: &BTreeSet<u32>, lsn: Lsn) -> bool {
     let labels = PastCatalog(lsn).list_forms::<FormData_pg_enum>(catalog::ENUM, None);
     labels.iter().filter(|label| types.contains(&label.enumtypid.to_u32())).all(|label| {
