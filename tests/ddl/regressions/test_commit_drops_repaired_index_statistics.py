@@ -6,10 +6,6 @@ import pytest
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
 
-XFAIL_REASON = (
-    "other: A transaction that runs ANALYZE, repairs an invalid expression index with REINDEX and runs ANALYZE again "
-    "commits no statistics for that index."
-)
 SCHEMA_SQL = """DROP TABLE IF EXISTS customers; CREATE TABLE customers (id int PRIMARY KEY, email text);
     INSERT INTO customers VALUES (1, 'ada'), (2, 'ADA'), (3, 'bob')"""
 REPAIR_SQL = "REINDEX INDEX by_email; ANALYZE customers"
@@ -26,9 +22,12 @@ def count_index_statistics(url: str, repair_sql: str) -> int:
         return connection.execute("SELECT FROM pg_stats WHERE tablename = 'by_email'").rowcount
 
 
-@pytest.mark.xfail(strict=False, reason=XFAIL_REASON)
 def test_repaired_index_keeps_statistics(shared_cluster: Cluster) -> None:
     assert count_index_statistics(shared_cluster.get_postgres_url(), f"ANALYZE customers; {REPAIR_SQL}") == 1
+
+
+def test_dropped_index_has_no_statistics(shared_cluster: Cluster) -> None:
+    assert count_index_statistics(shared_cluster.get_postgres_url(), "ANALYZE customers; DROP INDEX by_email") == 0
 
 
 def test_repair_without_earlier_analyze_control(shared_cluster: Cluster) -> None:

@@ -65,6 +65,10 @@ pub unsafe fn begin_analysis(table: Relation) {
 pub unsafe fn discard_invalid_index_statistics() {
     for index in INVALID_INDEXES.take() {
         pg_sys::CommandCounterIncrement();
+        // The transaction may have dropped or rebuilt the index since.
+        if pg_sys::get_rel_relkind(index) == 0 || pg_sys::get_index_isvalid(index) {
+            continue;
+        }
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
         call_guarded!(purge::RemoveStatistics(index, 0));
         pg_sys::PopActiveSnapshot();
