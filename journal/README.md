@@ -24,6 +24,7 @@
 - [What the bug fixes since a0916a8 cost in speed](decisions/cost-of-bug-fixes.md)
 - [What the fixes of wrong answers cost in speed](decisions/cost-of-correctness.md)
 - [What format 4 and the bug fixes since cd63ffc cost in speed](decisions/cost-of-format-4-and-fixes.md)
+- [What the bug fixes since 39505730 cost in speed](decisions/cost-of-version-5-fixes.md)
 - [Costs that grew with the history](decisions/costs-that-grow-with-history.md)
 - [Rotating credentials without a restart](decisions/credential-rotation.md)
 - [Scans over deleted keys](decisions/deleted-keys.md)
