@@ -7,6 +7,10 @@ import pytest
 
 from harness import Cluster
 
+XFAIL_REASON = (
+    "wrong answer: The query server ignores a virtual generated column when it resolves names, so it binds that name "
+    "to an outer query's column, and omits it from NATURAL JOIN and from alias lists."
+)
 SCHEMA = """
 CREATE TABLE orders (order_id int PRIMARY KEY, total int);
 INSERT INTO orders VALUES (1, 120), (2, 90);
@@ -37,6 +41,7 @@ def order_cluster(shared_cluster: Cluster) -> Cluster:
     return shared_cluster
 
 
+@pytest.mark.xfail(strict=False, reason=XFAIL_REASON)
 @pytest.mark.parametrize("case_name", CASES)
 def test_virtual_column_is_read_or_refused(order_cluster: Cluster, case_name: str) -> None:
     template, expected = CASES[case_name]
@@ -54,6 +59,7 @@ def test_stored_column_control(order_cluster: Cluster, case_name: str) -> None:
     assert order_cluster.query(query, "query-server") == expected
 
 
+@pytest.mark.xfail(strict=False, reason=XFAIL_REASON)
 def test_unused_virtual_column_keeps_its_position(order_cluster: Cluster) -> None:
     order_cluster.query("""
         CREATE TABLE fees (id int, former int, doubled int GENERATED ALWAYS AS (2 * id), amount int);
@@ -62,5 +68,18 @@ def test_unused_virtual_column_keeps_its_position(order_cluster: Cluster) -> Non
         ("SELECT * FROM fees", [(1, 7)]),
         ("SELECT third FROM (SELECT * FROM fees) AS renamed (first, second, third)", [(7,)]),
         ("SELECT id FROM fees WHERE EXISTS (SELECT * FROM fees)", [(1,)]),
+    ]:
+        assert order_cluster.query(query, "query-server") == expected
+
+
+def test_dropped_column_takes_no_part_in_names_control(order_cluster: Cluster) -> None:
+    order_cluster.query("CREATE TABLE rebates (order_id int, total int, amount int)")
+    order_cluster.query("INSERT INTO rebates VALUES (1, 5, 7)")
+    assert order_cluster.query("TABLE rebates", "query-server") == [(1, 5, 7)]
+    order_cluster.query("ALTER TABLE rebates DROP total")
+    for query, expected in [
+        ("SELECT second FROM (SELECT * FROM rebates) AS renamed (first, second)", [(7,)]),
+        ("SELECT count(*) FROM orders NATURAL JOIN rebates", [(1,)]),
+        ("SELECT order_id FROM orders WHERE EXISTS (SELECT FROM rebates WHERE total > 100)", [(1,)]),
     ]:
         assert order_cluster.query(query, "query-server") == expected

@@ -9,13 +9,10 @@ use waterline_scalar::{Type, bail};
 use super::Relation;
 use crate::catalog::resolve_column_type;
 use crate::sql::plan::{create_column, define_column, project_plan};
-use crate::sql::scope::{NamedValue, Namespace, Range, VIRTUAL_COLUMN_TYPE};
+use crate::sql::scope::{NamedValue, Namespace, Range};
 use crate::sql::syntax::{expect_node, get_child, get_object_name, list_strings, refuse_node};
 use crate::sql::value::Value;
 use crate::sql::{Binder, Result};
-
-/// A descriptor marks a virtual generated column as dropped too, but under its own name.
-const DROPPED_COLUMN_PREFIX: &str = "........pg.dropped.";
 
 /// The columns of the namespace are columns of the plan.
 pub struct FromItem {
@@ -106,20 +103,9 @@ impl Binder<'_> {
         let path = vec![descriptor.database.clone(), descriptor.namespace.clone(), descriptor.name.clone()];
         let mut range = Range { path, ..Range::default() };
         let mut definitions = Vec::new();
-        let mut scanned_columns = scan.schema().columns().into_iter();
-        for stored in &descriptor.columns {
-            if stored.is_dropped {
-                // An offloaded statement names the stored columns by their positions.
-                if !stored.name.starts_with(DROPPED_COLUMN_PREFIX) && self.catalog.planned_tables.is_none() {
-                    let value = Value::new(create_column(&stored.name), VIRTUAL_COLUMN_TYPE);
-                    self.type_names.insert(VIRTUAL_COLUMN_TYPE, "a virtual generated column".into());
-                    definitions
-                        .push(define_column(&value.expression, Value::build_null(VIRTUAL_COLUMN_TYPE).expression));
-                    range.columns.push(NamedValue { name: stored.name.clone(), value });
-                }
-                continue;
-            }
-            let scanned = scanned_columns.next().expect("the scan has each column that is not dropped");
+        for (stored, scanned) in
+            descriptor.columns.iter().filter(|column| !column.is_dropped).zip(scan.schema().columns())
+        {
             let Some(sql_type) = &stored.sql_type else {
                 bail!(
                     Unsupported,
