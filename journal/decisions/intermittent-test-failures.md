@@ -12,3 +12,12 @@ Each failed once in a run with 26 workers, whose tracebacks were lost. Repeating
 
 It failed once on an overloaded machine, because neither recorder had recorded an operation. Their 8 s began before the client processes had started, which
 presumably took longer than that; this was not reproduced. The duration now begins at the first commit, and a recorder without one fails.
+
+## Two tests that acted directly after a restart
+
+Each failed once at a load average of 150, and neither failure was reproduced.
+
+| Test | Failure | Change |
+|---|---|---|
+| `test_the_override_restores_service_without_the_dead_node` | The status offered the override, and the command then refused it with "log-2 is the leader". Presumably a member still reported the former leader. | It repeats the command after that error alone. |
+| `test_second_node_fails_before_it_changes_a_file` | The compute node refused a session, because it had not yet reached the restarted page server. | It waits for a session. |

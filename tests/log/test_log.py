@@ -201,7 +201,18 @@ def test_the_override_restores_service_without_the_dead_node(start_cluster):
         lambda: all("accept-data-loss-risk" in get_problem(cluster, name) for name in ("log-1", "log-2")),
         "the status to offer the override",
     )
-    cluster.run_command("log accept-data-loss-risk")
+
+    def try_override() -> bool:
+        try:
+            cluster.run_command("log accept-data-loss-risk")
+        except CommandError as error:
+            # A member may still report the former leader. Any other error fails the test.
+            if "no override is needed: log-2 is the leader" not in str(error):
+                raise
+            return False
+        return True
+
+    wait_until(try_override, "the members to stop reporting log-2 as the leader")
     writer.insert_items(20)
     cluster.restart_node("log-0")
     writer.check_rows()

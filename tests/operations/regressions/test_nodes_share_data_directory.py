@@ -4,6 +4,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
+import psycopg
 import pytest
 
 from harness import Cluster, CommandError
@@ -53,6 +54,8 @@ def test_second_node_fails_before_it_changes_a_file(cluster: Cluster, first_name
     saved_directory.rename(second_directory)
     cluster.kill_node(first_name)
     cluster.restart_node(first_name, second_name)
+    # The compute node refuses sessions until it has reached the restarted page server again.
+    wait_until(lambda: cluster.query("SELECT 1"), "a session", ignored_errors=(psycopg.OperationalError,))
     assert cluster.query("TABLE items") == [(1,)]
 
 
