@@ -521,12 +521,14 @@ impl ControlState {
                     let sessions =
                         self.sessions.values_mut().filter(|each| !exempt_clients.contains(&each.client_name));
                     sessions.for_each(|session| session.missed_change_lsn = self.lsn);
-                    continue;
                 }
-                CatalogChange::RequireUnwritten(..) | CatalogChange::RequireSequenceState(..) => continue,
-                CatalogChange::Job(_) => continue,
+                CatalogChange::RequireUnwritten(..)
+                | CatalogChange::RequireSequenceState(..)
+                | CatalogChange::Job(_) => {}
             }
-            self.schema_lsn = self.lsn;
+            if change.advances_schema_lsn() {
+                self.schema_lsn = self.lsn;
+            }
         }
         self.apply_job_changes(commit);
     }

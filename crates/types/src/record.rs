@@ -252,6 +252,19 @@ pub enum CatalogChange {
     },
 }
 
+impl CatalogChange {
+    /// Returns whether the position of a commit with this change becomes the `schema_lsn`.
+    pub fn advances_schema_lsn(&self) -> bool {
+        !matches!(
+            self,
+            Self::InvalidateCatalogs { .. }
+                | Self::RequireUnwritten(..)
+                | Self::RequireSequenceState(..)
+                | Self::Job(_)
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardAssignment {
     pub shard: ShardId,

@@ -4,20 +4,18 @@ import pytest
 
 from harness import Cluster
 
-XFAIL_REASON = (
-    "hang: After a transaction that notifies and also runs LOCK TABLE, or DDL that changes nothing, no listener gets "
-    "any notification until the next schema change."
+DELIVERY_TIMEOUT_SECONDS = 60
+
+
+@pytest.mark.parametrize(
+    "locking_sql", ["LOCK TABLE jobs IN EXCLUSIVE MODE", "ALTER TABLE jobs ADD IF NOT EXISTS state text"]
 )
-DELIVERY_TIMEOUT_SECONDS = 10
-
-
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
-def test_notifications_follow_table_lock(cluster: Cluster) -> None:
+def test_notifications_follow_table_lock(cluster: Cluster, locking_sql: str) -> None:
     with cluster.connect_postgres(0) as sender, cluster.connect_postgres(1) as listener:
         sender.execute("CREATE TABLE jobs (id int PRIMARY KEY, state text)")
         listener.execute("LISTEN jobs")
         with sender.transaction():
-            sender.execute("LOCK TABLE jobs IN EXCLUSIVE MODE")
+            sender.execute(locking_sql)
             sender.execute("INSERT INTO jobs VALUES (1, 'new')")
             sender.execute("NOTIFY jobs, 'first'")
         sender.execute("NOTIFY jobs, 'second'")

@@ -52,7 +52,8 @@ fn extract_notifications(record: &Record) -> Option<Record> {
     let is_notification = |attachment: &&Attachment| matches!(attachment, Attachment::Notification { .. });
     let attachments: Vec<_> = attachments.iter().filter(is_notification).cloned().collect();
     (!attachments.is_empty()).then(|| {
-        let catalog_changes = Vec::from_iter(catalog_changes.first().map(|_| CatalogChange::Touch));
+        let changes_schema = catalog_changes.iter().any(CatalogChange::advances_schema_lsn);
+        let catalog_changes = Vec::from_iter(changes_schema.then_some(CatalogChange::Touch));
         Record::Commit(Commit { attachments, catalog_changes, ..Commit::default() })
     })
 }
