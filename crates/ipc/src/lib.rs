@@ -14,6 +14,7 @@ pub mod lexer;
 pub mod mailbox;
 pub mod notifications;
 pub mod read_plan;
+pub mod refused_statements;
 pub mod sessions;
 
 pub use clock::{get_monotonic_ns, get_uptime_ms};

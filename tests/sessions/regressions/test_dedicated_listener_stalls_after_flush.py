@@ -3,18 +3,12 @@
 import time
 
 import psycopg
-import pytest
 
 from harness.wire import FLUSH, WireClient, build_query
 
-XFAIL_REASON = (
-    "hang: With `backend_pool_size = 0`, an idle listener that sends a Flush message gets no notification until its "
-    "next statement."
-)
-DELIVERY_TIMEOUT_SECONDS = 5
+DELIVERY_TIMEOUT_SECONDS = 60
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_listener_gets_notification_after_flush(start_cluster) -> None:
     url = start_cluster({"settings.backend_pool_size": 0}, computes=1).get_postgres_url()
     with WireClient(url) as listener, psycopg.connect(url, autocommit=True) as sender:

@@ -1,19 +1,11 @@
 """A session is idle after ReadyForQuery, also if a Flush has followed its Sync, as in psycopg's `executemany`."""
 
-import time
-
 import psycopg
 import pytest
 
-from harness import Cluster
-from harness.wire import FLUSH, SYNC, WireClient, build_bind, build_execute, build_parse, build_query
+from harness.wire import FLUSH, SYNC, WireClient, build_bind, build_execute, build_message, build_parse, build_query
 
-XFAIL_REASON = (
-    "hang: After psycopg's `executemany`, or another pipeline that ends with Sync and Flush, an idle session can keep "
-    "its backend and gets no notification until its next statement, and `max_backends` such sessions block all "
-    "others."
-)
-DELIVERY_TIMEOUT_SECONDS = 5
+DELIVERY_TIMEOUT_SECONDS = 60
 
 
 def run_flushed_statement(client: WireClient) -> None:
@@ -22,18 +14,23 @@ def run_flushed_statement(client: WireClient) -> None:
     assert client.exchange_messages(SYNC + FLUSH) == [(b"Z", b"I")]
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
-def test_listener_gets_notification_after_trailing_flush(cluster: Cluster) -> None:
-    url = cluster.get_postgres_url()
+def run_failed_copy(client: WireClient) -> None:
+    """The rows after the invalid one have no reply."""
+    client.exchange_messages(build_query("CREATE TABLE jobs (id int)"))
+    client.exchange_messages(build_query("COPY jobs FROM STDIN"), b"G")
+    rows = build_message(b"d", b"invalid\n") + build_message(b"d", b"1\n") * 100
+    assert [tag for tag, _ in client.exchange_messages(rows + build_message(b"c"))] == [b"E", b"Z"]
+
+
+@pytest.mark.parametrize("run_stream", [run_flushed_statement, run_failed_copy])
+def test_session_is_idle_after_message_without_reply(start_cluster, run_stream) -> None:
+    url = start_cluster({"settings.max_backends": 1}, computes=1).get_postgres_url()
     with WireClient(url) as listener, psycopg.connect(url, autocommit=True) as sender:
         listener.log_in()
         listener.exchange_messages(build_query("LISTEN jobs"))
-        run_flushed_statement(listener)
-        time.sleep(0.2)
+        run_stream(listener)
+        # This needs the only backend.
         sender.execute("NOTIFY jobs")
         listener.socket.settimeout(DELIVERY_TIMEOUT_SECONDS)
-        try:
-            tags = [tag for tag, _ in listener.read_until(b"A")]
-        except TimeoutError:
-            tags = []
-        assert tags == [b"A"], f"the idle listener has no notification after {DELIVERY_TIMEOUT_SECONDS} s"
+        assert [tag for tag, _ in listener.read_until(b"A")] == [b"A"]
+        assert [tag for tag, _ in listener.exchange_messages(build_query("SELECT 1"))] == [b"T", b"D", b"C", b"Z"]

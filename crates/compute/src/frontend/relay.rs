@@ -75,7 +75,7 @@ pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
 }
 
 struct Relay {
-    /// The last bytes in either direction were a ReadyForQuery outside of a transaction.
+    /// The last output was a ReadyForQuery outside of a transaction, and no input that has a reply has followed it.
     is_idle: AtomicBool,
     drain_request: Notify,
 }
@@ -90,13 +90,19 @@ impl Relay {
     ) -> io::Result<()> {
         buffer.reserve(BUFFER_BYTES);
         let mut has_early_input = !buffer.is_empty();
+        let (mut scanner, mut scanned_bytes) = (MessageScanner::default(), 0);
         while std::mem::take(&mut has_early_input) || client.read_buf(&mut buffer).await? > 0 {
-            // The input may remove a channel.
-            if let Some(listener) = session.listener.get().filter(|_| self.is_idle.load(Ordering::Relaxed)) {
-                listener.wait_for_acknowledged_commits().await;
-                listener.retain_queued_notifications();
+            let mut has_request = false;
+            // Between batches PostgreSQL ignores Flush and the messages of COPY.
+            scanner.scan_messages(&buffer[scanned_bytes..], |tag| has_request |= !b"Hdcf".contains(&tag));
+            if has_request {
+                // The input may remove a channel.
+                if let Some(listener) = session.listener.get().filter(|_| self.is_idle.load(Ordering::Relaxed)) {
+                    listener.wait_for_acknowledged_commits().await;
+                    listener.retain_queued_notifications();
+                }
+                self.is_idle.store(false, Ordering::Relaxed);
             }
-            self.is_idle.store(false, Ordering::Relaxed);
             if session.startup.is_replication {
                 let messages = rewrite_commands(&mut buffer).map_err(|_| io::ErrorKind::InvalidData)?;
                 backend.write_all(&messages).await?;
@@ -105,6 +111,7 @@ impl Relay {
                 backend.write_all(&buffer).await?;
                 buffer.clear();
             }
+            scanned_bytes = buffer.len();
         }
         Ok(())
     }
@@ -117,7 +124,7 @@ impl Relay {
         mut client: impl AsyncWrite + Unpin,
     ) -> io::Result<Bytes> {
         let mut buffer = Vec::with_capacity(BUFFER_BYTES);
-        let mut scanner = OutputScanner::default();
+        let mut scanner = MessageScanner::default();
         let mut is_draining = false;
         while !(is_draining && self.is_idle.load(Ordering::Relaxed)) {
             buffer.clear();
@@ -170,23 +177,26 @@ pub fn build_drain_error() -> ErrorResponse {
         .with_detail("The compute node is shutting down.")
 }
 
-/// Follows the message boundaries in a backend's output, without buffering any body.
+/// Follows the message boundaries in one direction of a connection, without buffering any body.
 #[derive(Default)]
-pub(super) struct OutputScanner {
+pub(super) struct MessageScanner {
     header: [u8; HEADER_BYTES],
     header_byte_count: usize,
     remaining_body_bytes: usize,
 }
 
-impl OutputScanner {
-    /// Returns whether `chunk` ends with a ReadyForQuery outside of a transaction.
-    pub fn scan_for_idle_state(&mut self, chunk: &[u8]) -> bool {
+impl MessageScanner {
+    /// Calls `observe_tag` for each message that starts in `chunk`.
+    fn scan_messages(&mut self, chunk: &[u8], mut observe_tag: impl FnMut(u8)) {
         let mut rest = chunk;
         loop {
             let skipped_bytes = self.remaining_body_bytes.min(rest.len());
             self.remaining_body_bytes -= skipped_bytes;
             let Some((&byte, after_byte)) = rest[skipped_bytes..].split_first() else { break };
             rest = after_byte;
+            if self.header_byte_count == 0 {
+                observe_tag(byte);
+            }
             self.header[self.header_byte_count] = byte;
             self.header_byte_count = (self.header_byte_count + 1) % HEADER_BYTES;
             if self.header_byte_count == 0 {
@@ -194,6 +204,11 @@ impl OutputScanner {
                 self.remaining_body_bytes = (u32::from_be_bytes(length) as usize).saturating_sub(length.len());
             }
         }
+    }
+
+    /// Returns whether `chunk` of a backend's output ends with a ReadyForQuery outside of a transaction.
+    pub fn scan_for_idle_state(&mut self, chunk: &[u8]) -> bool {
+        self.scan_messages(chunk, drop);
         self.header_byte_count == 0 && self.remaining_body_bytes == 0 && self.header[0] == b'Z' && chunk.ends_with(b"I")
     }
 }

@@ -7,7 +7,7 @@ use proptest::sample::{Index, select};
 use proptest::test_runner::RngSeed;
 
 use super::handshake::check_unencrypted_connection;
-use super::relay::OutputScanner;
+use super::relay::MessageScanner;
 use super::startup::{PROTOCOL_3_0, StartupPacket};
 use super::wire::{self, Bind, ErrorResponse, Execute, Parse, Target, put_message, put_string};
 
@@ -57,7 +57,7 @@ proptest! {
         let stream: Vec<u8> = bodies.iter().flat_map(|(tag, body)| build_message(*tag, body)).collect();
         let parsed: Vec<_> = wire::iter_messages(&stream).map(|message| (message.tag, message.body.to_vec())).collect();
         prop_assert_eq!(parsed, bodies);
-        let mut scanner = OutputScanner::default();
+        let mut scanner = MessageScanner::default();
         let mut offset = 0;
         for chunk in stream.chunks(chunk_bytes) {
             offset += chunk.len();

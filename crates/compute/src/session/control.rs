@@ -135,25 +135,6 @@ pub fn iter_commands(text: &[u8]) -> impl Iterator<Item = Command> {
     })
 }
 
-/// Returns whether `text` has a SET, RESET or DISCARD that outlasts its transaction. A literal with an escape or in dollar
-/// quotes may be taken for one.
-pub fn has_session_set(text: &[u8]) -> bool {
-    let is_session_set = |statement| {
-        let mut lexer = Lexer(statement);
-        let is_local = |scope| { lexer }.accept_tokens(&["set", scope]);
-        !["local", "transaction", "constraints"].into_iter().any(is_local)
-            && ["set", "reset", "discard"].into_iter().any(|keyword| lexer.accept_tokens(&[keyword]))
-    };
-    let mut lexer = Lexer(text);
-    let later_statements = std::iter::from_fn(|| Some((lexer.take_token()?, lexer.0)));
-    let statements = later_statements.filter(|(token, _)| *token == b";").map(|(_, rest)| rest);
-    // The lexer knows neither escapes nor dollar quotes, so any semicolon of such a text may end a statement.
-    let has_dollar_quote = text.windows(2).any(|pair| pair[0] == b'$' && !pair[1].is_ascii_digit());
-    let is_ambiguous = has_dollar_quote || text.contains(&b'\\');
-    let offsets = (0..text.len()).filter(|&offset| is_ambiguous && text[offset] == b';');
-    std::iter::once(text).chain(statements).chain(offsets.map(|offset| &text[offset + 1..])).any(is_session_set)
-}
-
 #[cfg(test)]
 mod tests {
     use super::Command::*;

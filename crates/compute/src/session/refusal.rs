@@ -4,30 +4,35 @@
 //!
 //! **Invariant.** After a refused batch that starts a block, the session is in a failed block. No batch runs between a
 //! refused one and the next pause of the input, whatever their text: a view or a trigger can change the role or a setting too.
+//! After that pause, a backend checks the texts of the refused statements for such changes.
 
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use waterline_ipc::dispatch::{BatchKind, INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT, TransactionModes};
+use waterline_ipc::refused_statements::{MAX_TEXT_BYTES, RefusedStatements};
 
-use super::batch::{Batch, get_message_length};
+use super::batch::{Batch, StatementAccess, find_statement, get_message_length};
 use super::control::{Command, iter_commands};
 use super::signals::build_cancellation;
+use super::state::PortableState;
 use super::{End, PooledSession, READY_FOR_QUERY};
 use crate::frontend::EndCause;
-use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, parse_client_message};
+use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, iter_messages, parse_client_message, split_string};
 
 const MAX_HELD_BYTES: usize = 1024 * 1024;
 /// Half of Linux's initial receive window.
 const MIN_WINDOW_BYTES: usize = 32 * 1024;
 /// How long input that flow control has stopped may take to resume.
 const FLOW_CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
+/// No more of the time between two batches counts against `REFUSAL_TIMEOUT`, because the gateway itself may have stalled.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Refusal {
     pub held_output: Vec<u8>,
-    /// `None` until a batch arrives, and again after a pause or a backend's execution.
-    deadline: Option<Instant>,
+    /// The deadline, and the start of the last batch. `None` until a batch arrives, and again after a pause or a backend's execution.
+    deadline: Option<(Instant, Instant)>,
     /// The input that was refused since `min_end_time` last advanced.
     refused_bytes: usize,
     /// Until then a pause may be the round trip that reopens the receive window, with more of the pipeline already sent.
@@ -43,13 +48,48 @@ impl Refusal {
     }
 }
 
+/// Adds the statement that `message`, or its start, would have run or prepared to `statements`. `has_old_unnamed` is true until a
+/// message of the batch replaces the unnamed statement of `state`.
+fn record_message(
+    statements: &mut RefusedStatements,
+    state: &PortableState,
+    message: &[u8],
+    has_old_unnamed: &mut bool,
+) {
+    let body = &message[HEADER_BYTES..];
+    let statement = find_statement(message);
+    *has_old_unnamed &= !matches!(statement, Some((StatementAccess::Parse | StatementAccess::Close, [])));
+    let text = match (message[0], statement) {
+        (b'B', Some((_, []))) if !*has_old_unnamed => return,
+        (b'Q', _) => split_string(body).map(|(text, _)| text),
+        (b'P', _) => split_string(body).and_then(|(_, rest)| split_string(rest)).map(|(text, _)| text),
+        (b'B', Some((StatementAccess::Use, name))) => match state.get_statement_text(name) {
+            // The gateway does not know the named statements of a pinned session. Any other has a refused Parse, or does not exist.
+            None if name.is_empty() || !state.is_pinned => return,
+            text => text,
+        },
+        (b'F', _) => None,
+        _ => return,
+    };
+    let iter_text_commands = || iter_commands(text.unwrap_or_default());
+    if text.is_none() || iter_text_commands().any(|command| matches!(command, Command::Set | Command::Other)) {
+        statements.insert_text(text, state.is_in_transaction);
+    }
+    // A later ROLLBACK belongs to another block.
+    if iter_text_commands().any(|command| command == Command::Commit) {
+        statements.end_block(true);
+    }
+}
+
 impl PooledSession {
     /// Must run before each batch. Ends the session if a refusal outlasts `REFUSAL_TIMEOUT`: without a pause, each batch has arrived
     /// before the error of the previous one has left.
     pub(super) fn check_refusal_deadline(&mut self) -> Result<(), End> {
         let Some(refusal) = &mut self.refusal else { return Ok(()) };
         let now = Instant::now();
-        if now < *refusal.deadline.get_or_insert(now + REFUSAL_TIMEOUT) {
+        let (deadline, batch_time) = refusal.deadline.get_or_insert((now + REFUSAL_TIMEOUT, now));
+        *deadline += (now - std::mem::replace(batch_time, now)).saturating_sub(MAX_BATCH_INTERVAL);
+        if now < *deadline {
             return Ok(());
         }
         let message = "terminating connection because its pipeline continues behind a failed statement that may change the session";
@@ -84,19 +124,29 @@ impl PooledSession {
         }
         self.refusal.get_or_insert_default().record_input(batch.input.len());
         // A cancel request can fail a SET in PostgreSQL too.
-        if *error != *build_cancellation() {
-            self.record_refused_settings(batch);
+        let should_record = *error != *build_cancellation();
+        if should_record {
+            self.record_refused_statements(batch);
         }
         let mut output = self.fail_first_message(batch, error);
         if let Some(Refusal { held_output, .. }) = self.refusal.as_mut().filter(|_| batch.kind == BatchKind::Streamed) {
             held_output.extend(output.split_to(output.len() - READY_FOR_QUERY.len()));
-            self.discard_stream(batch.input.is_empty()).await?;
+            self.discard_stream(batch, should_record).await?;
         }
         Ok(output)
     }
 
+    /// Must run once `batch` has been refused, and the session is in its failed block, if any.
+    pub(super) fn record_refused_statements(&mut self, batch: &Batch) {
+        let mut has_old_unnamed = true;
+        for message in iter_messages(&batch.input) {
+            record_message(&mut self.refused_statements, &self.state, message.bytes, &mut has_old_unnamed);
+        }
+    }
+
     /// Discards the input that PostgreSQL would skip after an error: through the next Sync, or a first message that implies one.
-    async fn discard_stream(&mut self, mut is_first_message: bool) -> Result<(), End> {
+    async fn discard_stream(&mut self, batch: &Batch, should_record: bool) -> Result<(), End> {
+        let (mut is_first_message, mut has_old_unnamed) = (batch.input.is_empty(), batch.unnamed_changes.is_empty());
         loop {
             let mut remaining_bytes = loop {
                 match get_message_length(&self.input) {
@@ -107,6 +157,14 @@ impl PooledSession {
             parse_client_message(&self.input[..HEADER_BYTES])?;
             let tag = self.input[0];
             self.refusal.get_or_insert_default().record_input(remaining_bytes);
+            if should_record {
+                let length = remaining_bytes.min(if matches!(tag, b'Q' | b'P' | b'B') { MAX_TEXT_BYTES } else { 0 });
+                while self.input.len() < length {
+                    self.wait_for_refused_input().await?;
+                }
+                let message = &self.input[..length.max(HEADER_BYTES)];
+                record_message(&mut self.refused_statements, &self.state, message, &mut has_old_unnamed);
+            }
             while remaining_bytes > self.input.len() {
                 remaining_bytes -= self.input.len();
                 self.input.clear();

@@ -15,7 +15,7 @@ use waterline_client::gateway::QueueHandle;
 use waterline_ipc::dispatch::BatchKind;
 
 use super::batch::{Batch, MAX_NAME_BYTES, StatementAccess, find_statement, get_message_length};
-use crate::frontend::wire::{FLUSH_MESSAGE, HEADER_BYTES};
+use crate::frontend::wire::{FLUSH_MESSAGE, HEADER_BYTES, READY_FOR_QUERY};
 use crate::frontend::{ClientStream, EndCause, Session};
 
 const READ_BYTES: usize = 128 * 1024;
@@ -39,6 +39,10 @@ pub struct Relay {
     /// The extended messages of the dispatch or after it may have left the timer of `statement_timeout` running.
     may_have_timer: bool,
     has_terminate_message: bool,
+    /// The backend has sent ReadyForQuery since the last message that begins a batch.
+    is_backend_ready: bool,
+    /// The last message is one of COPY. After an error PostgreSQL skips those, and only a Flush lets the backend end the stream.
+    ends_with_copy_message: bool,
     /// The backend fails every further statement, so the stream must end.
     pub is_refused: bool,
     /// The statements that the forwarded messages parse or close.
@@ -48,6 +52,12 @@ pub struct Relay {
 impl Relay {
     pub fn new(batch: &Batch) -> Self {
         Self { may_have_timer: batch.kind == BatchKind::Streamed && !batch.input.is_empty(), ..Self::default() }
+    }
+
+    /// Must run for the output of the stream.
+    pub fn observe_output(&mut self, output: &[u8]) {
+        self.is_backend_ready |=
+            output.split_last().is_some_and(|(_, rest)| rest.ends_with(&READY_FOR_QUERY[..HEADER_BYTES]));
     }
 
     /// Forwards input until the client closes the connection, and adds its messages to `batch`. Cancel safe.
@@ -79,6 +89,10 @@ impl Relay {
                 let written_bytes = socket.write(&input[..byte_count]).await?;
                 input.advance(written_bytes);
                 self.inspected_bytes -= written_bytes;
+                continue;
+            }
+            if self.is_backend_ready && self.inspected_bytes == 0 && std::mem::take(&mut self.ends_with_copy_message) {
+                self.unsent_flush = FLUSH_MESSAGE;
                 continue;
             }
             if is_stopped {
@@ -134,6 +148,8 @@ impl Relay {
             }
             batch.next_position.advance_past_request(start[0]);
             batch.has_inexact_positions |= matches!(tag, b'Q' | b'F' | b'd' | b'c' | b'f');
+            self.is_backend_ready &= !begins_batch;
+            self.ends_with_copy_message = matches!(tag, b'd' | b'c' | b'f');
             self.has_terminate_message |= tag == b'X';
             batch.streamed_bytes += length;
             self.inspected_bytes += length;
@@ -147,6 +163,6 @@ impl Relay {
         let mut unread_bytes: libc::c_int = 0;
         // SAFETY: the request writes one `c_int`.
         let status = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut unread_bytes) };
-        self.inspected_bytes == 0 && status == 0 && unread_bytes == 0
+        self.inspected_bytes == 0 && self.unsent_flush.is_empty() && status == 0 && unread_bytes == 0
     }
 }

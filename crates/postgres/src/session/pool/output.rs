@@ -139,6 +139,11 @@ pub fn has_replies() -> bool {
     OUTPUT.borrow().position != MessagePosition::FIRST
 }
 
+/// Returns whether the last message of this batch was ReadyForQuery.
+pub fn is_after_ready_for_query() -> bool {
+    has_replies() && OUTPUT.borrow().last_message_type == READY_FOR_QUERY
+}
+
 pub fn take_failed_messages() -> Vec<MessagePosition> {
     std::mem::take(&mut OUTPUT.borrow_mut().failed_messages)
 }

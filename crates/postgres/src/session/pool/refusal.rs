@@ -2,15 +2,20 @@
 //!
 //! **Invariant.** From such an error to the batch's completion, only transaction statements run. The completion tells the gateway,
 //! which refuses the rest of the pipeline. A dedicated backend refuses that itself, until its input pauses.
+//!
+//! A client can send more at any later time without having read the error. So a statement that does not repeat a refused one ends the
+//! session, if any refused one may have changed the role or a setting.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::ffi::CStr;
 use std::time::Instant;
 
 use pgrx::pg_sys::{self, NodeTag};
 use waterline_ipc::dispatch::{INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT};
+use waterline_ipc::refused_statements::RefusedStatements;
 
 use super::output::find_field;
-use super::{interrupts, protocol};
+use super::{interrupts, protocol, setting_changes};
 use crate::ddl;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
@@ -19,6 +24,21 @@ use crate::transaction::speculation::RAISE_ROUTINE;
 static IS_REFUSING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// When a dedicated backend whose input has not paused ends its session.
 static DEADLINE: BackendLocal<Cell<Option<Instant>>> = BackendLocal::new(Cell::new(None));
+
+static STATEMENTS: BackendLocal<RefCell<RefusedStatements>> = BackendLocal::new(RefCell::new(RefusedStatements::EMPTY));
+
+pub fn replace_statements(statements: RefusedStatements) -> RefusedStatements {
+    STATEMENTS.replace(statements)
+}
+
+/// Must run at each ReadyForQuery.
+pub fn end_batch() {
+    STATEMENTS.borrow_mut().end_batch();
+}
+
+unsafe fn get_statement_text<'a>() -> Option<&'a [u8]> {
+    pg_sys::debug_query_string.as_ref().map(|text| CStr::from_ptr(text).to_bytes())
+}
 
 pub fn is_refusing() -> bool {
     IS_REFUSING.get()
@@ -39,6 +59,15 @@ pub unsafe fn observe_error(body: &[u8]) {
         _ => false,
     };
     IS_REFUSING.set(IS_REFUSING.get() || is_refusal);
+    // A cancel request can fail a SET in PostgreSQL too.
+    let is_canceled = find_field(body, b'M').ends_with(b"user request");
+    let is_in_refused_block = find_field(body, b'C') == b"25P02" && !STATEMENTS.borrow().is_empty();
+    if (IS_REFUSING.get() && !is_canceled || is_in_refused_block)
+        && !super::is_batch_buffered()
+        && let Some(text) = get_statement_text()
+    {
+        STATEMENTS.borrow_mut().insert_text(Some(text), pg_sys::IsTransactionBlock());
+    }
 }
 
 /// Must run before a dedicated backend sends ReadyForQuery, so that what the client sends in reaction to that runs.
@@ -61,4 +90,37 @@ pub unsafe fn check_refusal(utility_statement: *const pg_sys::Node) {
         pg_sys::ExitOnAnyError |= DEADLINE.get().is_some_and(|deadline| Instant::now() >= deadline);
         Report::new("40001", PIPELINE_ERROR_MESSAGE).raise();
     }
+    if !STATEMENTS.borrow().is_empty() && !pg_sys::proc_exit_inprogress {
+        check_refused_statements(utility_statement);
+    }
+}
+
+#[cold]
+unsafe fn check_refused_statements(utility_statement: *const pg_sys::Node) {
+    use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK};
+    let text = get_statement_text();
+    // The statement is only being prepared. A FunctionCall message has neither a portal nor a text.
+    if pg_sys::ActivePortal.is_null() && text.is_some() {
+        return;
+    }
+    if utility_statement.as_ref().is_some_and(|node| node.type_ == NodeTag::T_TransactionStmt) {
+        let kind = (*utility_statement.cast::<pg_sys::TransactionStmt>()).kind;
+        if matches!(kind, TRANS_STMT_COMMIT | TRANS_STMT_ROLLBACK) {
+            STATEMENTS.borrow_mut().end_block(kind == TRANS_STMT_COMMIT);
+        }
+        return;
+    }
+    if text.is_some_and(|text| STATEMENTS.borrow_mut().accept_repetition(text)) {
+        return;
+    }
+    // They stay if reading the catalog fails.
+    let statements = STATEMENTS.borrow().clone();
+    if setting_changes::may_change_settings(statements.iter_texts()) {
+        pg_sys::ExitOnAnyError = true;
+        let message =
+            "terminating connection because a failed statement that may change its role or settings was not repeated";
+        let detail = "The statement could have run under the previous role or settings.";
+        Report::new("40001", message).with_detail(detail).raise();
+    }
+    STATEMENTS.take();
 }
