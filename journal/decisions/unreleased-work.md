@@ -27,6 +27,6 @@ It holds these features and speed changes, none of which main has:
 | Its bug | In main |
 |---|---|
 | `offloaded_distinct_returns_duplicates`, `grouping_sets_merge_equivalent_keys`, `json_operators_skip_invalid_escapes`, `offloaded_parallel_create_table_as_fails`, `removed_node_keeps_lease`, `restart_from_manifest_panics`, `load_rejects_public_host_name` (for `migrate`), the feed's temporary files, `build_cleanup_races_with_completion` (`superseded_build_cleanup_races`), `table_lock_waiters_exhaust_backends` | Present. `journal/bugs/` has each fix, or the README lists the bug |
-| `row_queue_ignores_transaction_timeout`, `increment_convoy` | Present, and open in eb8734ee too. Their tests were taken over |
+| `row_queue_ignores_transaction_timeout`, `increment_convoy` | Present, and open in eb8734ee too. Their tests were taken over, and the first is fixed |
 | `call_reads_freed_statement`, `dump_revokes_internal_function`, `restore_time_after_clock_step`, `append_needs_a_fold_after_its_commit` | Absent: each is in one of the features |
 | A compute node that vanished once in a stress run; a fenced, expired read that got 58030 instead of 72000 | Seen once each, never reproduced, and without a test |

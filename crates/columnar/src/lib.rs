@@ -11,6 +11,7 @@ mod format;
 mod interval_tree;
 mod listing;
 pub mod manifest;
+mod outage;
 pub mod postgres_catalog;
 mod read;
 mod statistics;
@@ -32,6 +33,7 @@ pub use format::schema::{
     get_arrow_schema, get_arrow_type,
 };
 pub use interval_tree::OverlappingFiles;
+pub use outage::OutageLimit;
 pub use read::{
     Chunk, ChunkId, ChunkVersion, FileReader, GET_COUNTER, GreatestKeys, LocatedRows, OrderedScanOptions, Row, Scan,
     ScanOptions, SortedRows, View, find_leading_column,

@@ -13,7 +13,7 @@ use waterline_types::{Lsn, Result, error};
 use crate::bucket::{SCAN_LIMITS, open_with_limits};
 use crate::manifest::{Manifest, ManifestReader};
 use crate::read::disk_cache::DiskCache;
-use crate::{FileReader, View};
+use crate::{FileReader, OutageLimit, View};
 
 const DISK_SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -22,19 +22,28 @@ const DISK_SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 pub struct ColumnStore {
     manifests: Arc<ManifestReader>,
     reader: FileReader,
+    outage_limit: Arc<OutageLimit>,
 }
 
 impl ColumnStore {
     /// Does no I/O: the store starts at the empty manifest. `cache_bytes` bounds the caches of column files.
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
-        Self { manifests: Arc::new(ManifestReader::new(store.clone())), reader: FileReader::new(store, cache_bytes) }
+        Self {
+            manifests: Arc::new(ManifestReader::new(store.clone())),
+            reader: FileReader::new(store, cache_bytes),
+            outage_limit: Arc::default(),
+        }
     }
 
     /// For analytical scans. Their fetches run on `fetch_runtime`, and are retried for longer than a transaction's.
     pub fn open_for_scans(config: &ObjectStoreConfig, cache_bytes: u64, fetch_runtime: Handle) -> Result<Self> {
         let store = open_with_limits(config, SCAN_LIMITS)?;
         let manifests = Arc::new(ManifestReader::new(store.clone()));
-        Ok(Self { manifests, reader: FileReader::for_scans(store, cache_bytes, fetch_runtime) })
+        Ok(Self {
+            manifests,
+            reader: FileReader::for_scans(store, cache_bytes, fetch_runtime),
+            outage_limit: Arc::default(),
+        })
     }
 
     /// Like [`new`](Self::new), with a second cache of `disk_bytes` in `directory` for what look-ups fetch.
@@ -62,12 +71,16 @@ impl ColumnStore {
                 tokio::time::sleep(DISK_SWEEP_INTERVAL).await;
             }
         });
-        Ok(Self { manifests: self.manifests, reader: self.reader.attach_disk_cache(cache) })
+        Ok(Self { reader: self.reader.attach_disk_cache(cache), ..self })
     }
 
     /// See [`ManifestReader::bind_to_log`].
     pub fn bind_to_log(&self, log: &LogIdentity) {
         self.manifests.bind_to_log(log);
+    }
+
+    pub fn get_outage_limit(&self) -> &OutageLimit {
+        &self.outage_limit
     }
 
     pub fn get_disk_cache_bytes(&self) -> u64 {

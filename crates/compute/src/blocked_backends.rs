@@ -2,6 +2,7 @@
 //!
 //! **Invariant.** Waits that cannot be repeated exceed the budget only until `enforce_budget` next runs, and fail only if their lock
 //! owners have reported more blocked requests than the budget. A request that is merely slow is therefore never evicted.
+//! The reads that wait in an outage of the object store take their part of the budget first.
 //!
 //! A speculation's wait is short, and counts from its expiry. That is the last moment at which it can give up its backend without an error.
 
@@ -97,8 +98,10 @@ impl BlockedBackends {
         let mut interval = ENFORCEMENT_INTERVAL;
         loop {
             tokio::time::sleep(std::mem::replace(&mut interval, ENFORCEMENT_INTERVAL)).await;
+            let cold_read_count = client.get_column_store().get_outage_limit().get_waiting_count();
+            let budget = self.budget.saturating_sub(cold_read_count).max(1);
             let last_arrival_number = match &*self.state.lock() {
-                state if state.waits.len() < self.budget => continue,
+                state if state.waits.len() < budget => continue,
                 state => state.last_arrival_number,
             };
             // The next iteration repeats a request that a lock owner has not answered.
@@ -106,15 +109,15 @@ impl BlockedBackends {
             let waiters: std::collections::BTreeSet<_> = listing.edges.iter().map(|edge| edge.waiter).collect();
             let get_blocked_pid = |&(id, pid)| waiters.contains(&Participant::Transaction(id)).then_some(pid);
             let blocked_pids = listing.transactions.iter().filter_map(get_blocked_pid).collect();
-            self.evict_excess_waits(&blocked_pids, last_arrival_number);
-            if blocked_pids.len() > self.budget {
+            self.evict_excess_waits(&blocked_pids, last_arrival_number, budget);
+            if blocked_pids.len() > budget {
                 interval = BURST_ENFORCEMENT_INTERVAL;
             }
         }
     }
 
     /// Repeatedly evicts the youngest wait of the longest queue. `blocked_pids` describes no wait after `last_arrival_number`.
-    fn evict_excess_waits(&self, blocked_pids: &HashSet<i32>, last_arrival_number: u64) {
+    fn evict_excess_waits(&self, blocked_pids: &HashSet<i32>, last_arrival_number: u64, budget: usize) {
         let state = &mut *self.state.lock();
         for (&arrival_number, wait) in &mut state.waits {
             wait.is_blocked = arrival_number <= last_arrival_number && blocked_pids.contains(&wait.backend_pid);
@@ -124,7 +127,7 @@ impl BlockedBackends {
             queue.sort_unstable();
             candidates.extend(queue.into_iter().enumerate());
         }
-        while candidates.len() > self.budget
+        while candidates.len() > budget
             && let Some((_, arrival_number)) = candidates.pop()
         {
             state.waits.remove(&arrival_number);
@@ -171,7 +174,7 @@ mod tests {
     fn youngest_waits_of_longest_queues_are_evicted() {
         let backends = BlockedBackends::new(MAX_BACKEND_COUNT);
         let guards = register_requests(&backends, &[1, 1, 1, 1, 2, 2, 2, 3, 4]);
-        backends.evict_excess_waits(&(0..9).collect(), u64::MAX);
+        backends.evict_excess_waits(&(0..9).collect(), u64::MAX, backends.budget);
         assert_eq!(list_evicted_pids(guards), [2, 3, 6]);
     }
 
@@ -179,8 +182,8 @@ mod tests {
     fn only_requests_that_were_reported_as_blocked_count() {
         let backends = BlockedBackends::new(MAX_BACKEND_COUNT);
         let guards = register_requests(&backends, &[1; 9]);
-        backends.evict_excess_waits(&(0..6).collect(), u64::MAX);
-        backends.evict_excess_waits(&(0..9).collect(), 6);
+        backends.evict_excess_waits(&(0..6).collect(), u64::MAX, backends.budget);
+        backends.evict_excess_waits(&(0..9).collect(), 6, backends.budget);
         assert!(list_evicted_pids(guards).is_empty());
     }
 
@@ -188,7 +191,7 @@ mod tests {
     fn expired_wait_exceeds_the_budget_only_to_replace_one_of_a_longer_queue() {
         let backends = BlockedBackends::new(MAX_BACKEND_COUNT);
         let mut guards = register_requests(&backends, &[1, 1, 1, 2, 2, 3]);
-        backends.evict_excess_waits(&(0..6).collect(), u64::MAX);
+        backends.evict_excess_waits(&(0..6).collect(), u64::MAX, backends.budget);
         assert_eq!(
             [1, 2, 3].map(|row_hash| backends.try_admit_expired_wait(6, row_hash).is_some()),
             [false, false, true]

@@ -16,6 +16,7 @@ pub mod notifications;
 pub mod read_plan;
 pub mod refused_statements;
 pub mod sessions;
+pub mod table_counts;
 
 pub use clock::{get_monotonic_ns, get_uptime_ms};
 pub use connection::{Connection, block_on};

@@ -15,6 +15,8 @@ pub struct ReadPlan {
     pub lock_generation: u64,
     pub database_oid: u32,
     pub relation_oid: u32,
+    /// The primary key, unless `track_counts` is off.
+    pub counted_index_oid: Option<u32>,
     pub table: TableId,
     /// The parameters of a Bind message, or the literals of a simple query. Each is an operand of `key` or `limit`.
     pub argument_count: usize,

@@ -145,8 +145,11 @@ pub struct Activity {
     pub state_change_time: i64,
     pub transaction_start_time: Option<i64>,
     pub query_start_time: Option<i64>,
-    /// In the client's encoding, and possibly cut within a character.
+    /// Possibly cut within a character.
     pub query: Vec<u8>,
+    /// `query` is in the server's encoding instead of `client_encoding`.
+    pub is_query_converted: bool,
+    pub client_encoding: Vec<u8>,
     pub application_name: Vec<u8>,
 }
 
@@ -156,6 +159,8 @@ pub struct Activity {
 pub enum SessionRequest {
     ListAll,
     ListInDatabase(u32),
+    /// See [`Activity::is_waiting_for_row`].
+    ListRowWaiters,
     Get(i32),
     Cancel(i32),
     Terminate(i32),
@@ -171,6 +176,8 @@ pub enum SessionRequest {
     SetSubscription(i32, Subscription),
     /// The reply is an `f64` from 0 to 1.
     GetNotificationQueueUsage,
+    /// The reply is the `DatabaseTableCounts` that the gateway has collected since the last such request.
+    TakeTableCounts,
 }
 
 /// A session counter of `pg_stat_database`, and its index in [`SessionCounters`].

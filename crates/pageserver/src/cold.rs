@@ -94,12 +94,15 @@ impl ColdReader {
         let start = std::time::Instant::now();
         let get_counter = metrics::counter!("waterline_pageserver_cold_gets_total");
         let counted_read = GET_COUNTER.scope(get_counter, self.read_column_files(read));
-        let rows = tokio::time::timeout(COLD_READ_TIMEOUT, counted_read).await.map_err(|_| {
-            error!(
-                ObjectStore,
-                "the object store did not answer a read of table {} within {COLD_READ_TIMEOUT:?}", read.table
-            )
-        })??;
+        let timed_read = async {
+            tokio::time::timeout(COLD_READ_TIMEOUT, counted_read).await.map_err(|_| {
+                error!(
+                    ObjectStore,
+                    "the object store did not answer a read of table {} within {COLD_READ_TIMEOUT:?}", read.table
+                )
+            })?
+        };
+        let rows = self.column_store.get_outage_limit().run_read(timed_read).await?;
         metrics::histogram!("waterline_pageserver_cold_read_seconds").record(start.elapsed());
         metrics::counter!("waterline_pageserver_cold_keys_total").increment(rows.len() as u64);
         Ok(rows)

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use waterline_columnar::{ColumnStore, open_object_store};
+use waterline_protocol::config::DEFAULT_MAX_BACKENDS;
 use waterline_protocol::log::{FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
 use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_protocol::page::PageRequest;
@@ -166,6 +167,11 @@ impl Node {
             self.context.node.data_directory.join("column-cache"),
             self.budget.column_disk_bytes,
         )?;
+        let config = &self.context.config;
+        let backend_count = config.settings.max_backends.map_or(DEFAULT_MAX_BACKENDS, |count| count.get().into());
+        column_store
+            .get_outage_limit()
+            .set_backend_count(backend_count / config.iter_nodes(Role::Pageserver).count().max(1));
         let report_error = |problem| self.problems.lock().startup = problem;
         let identity = self.log.wait_for_identity(report_error).await;
         column_store.bind_to_log(identity);

@@ -2,19 +2,12 @@
 
 import time
 
-import pytest
-
 from harness import Cluster
 
-XFAIL_REASON = (
-    "other: `pg_stat_user_tables.idx_scan` omits the reads by primary key that the gateway answers, so a table that "
-    "is only read by key looks unused."
-)
 READ_COUNT = 500
-FLUSH_TIMEOUT_SECONDS = 12
+FLUSH_TIMEOUT_SECONDS = 60
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=True)
 def test_reads_by_key_are_counted(cluster: Cluster) -> None:
     with cluster.connect_postgres() as connection:
         connection.execute("CREATE TABLE orders (id int PRIMARY KEY, total int)")

@@ -158,7 +158,7 @@ impl RangeScan {
             while !self.has_cold_rows()
                 && let ColdSource::Open(stream) = &mut self.cold_source
             {
-                match stream.try_next().await? {
+                match self.client.get_column_store().get_outage_limit().run_read(stream.try_next()).await? {
                     Some(rows) => (self.cold_rows, self.cold_index) = (rows, 0),
                     None => self.cold_source = ColdSource::Exhausted,
                 }
@@ -264,7 +264,7 @@ impl RangeScan {
             Some(base_lsn) if base_lsn == self.empty_base_lsn => ColdSource::Exhausted,
             Some(base_lsn) => {
                 let store = self.client.get_column_store();
-                store.advance_to(base_lsn).await?;
+                store.get_outage_limit().run_read(store.advance_to(base_lsn)).await?;
                 let view = store.view_at(lsn).await?.with_max_commit_lsn(base_lsn);
                 if let Some(error) = self.store_error.take_if(|_| view.has_rows_in_range(table, &key_range)) {
                     return Err(error);

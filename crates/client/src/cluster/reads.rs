@@ -56,8 +56,12 @@ impl Client {
         );
         match call.await {
             Err(error) if error.kind == ErrorKind::BelowHorizon => {
-                self.get_column_store().advance_to(lsn).await?;
-                self.get_column_store().view_at(lsn).await?.get_rows(table, keys).await
+                let store = self.get_column_store();
+                let read = async {
+                    store.advance_to(lsn).await?;
+                    store.view_at(lsn).await?.get_rows(table, keys).await
+                };
+                Box::pin(store.get_outage_limit().run_read(read)).await
             }
             Err(error) if error.kind == ErrorKind::LimitExceeded && keys.len() > 1 => {
                 drop(versions);

@@ -33,6 +33,9 @@ async fn answer_request(registry: Arc<Registry>, mut socket: UnixStream) -> io::
     let sessions = match postcard::from_bytes(&input).map_err(io::Error::other)? {
         SessionRequest::ListAll => registry.list_sessions(),
         SessionRequest::ListInDatabase(oid) => registry.list_sessions_for_ddl(oid),
+        SessionRequest::ListRowWaiters => {
+            registry.list_sessions().into_iter().filter(|session| session.is_waiting_for_row()).collect()
+        }
         SessionRequest::Get(number) => Vec::from_iter(registry.get_session(number)),
         SessionRequest::Cancel(number) => Vec::from_iter(signal_session(number, Signal::Cancel)),
         SessionRequest::Terminate(number) => {
@@ -61,6 +64,9 @@ async fn answer_request(registry: Arc<Registry>, mut socket: UnixStream) -> io::
         }
         SessionRequest::GetNotificationQueueUsage => {
             return send_reply(socket, postcard::to_stdvec(&get_hub().get_queue_usage())).await;
+        }
+        SessionRequest::TakeTableCounts => {
+            return send_reply(socket, postcard::to_stdvec(&registry.take_table_counts())).await;
         }
         SessionRequest::ResetCounters(oid) => {
             registry.reset_counters(oid);

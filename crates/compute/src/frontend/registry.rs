@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 use tokio::sync::Notify;
 use waterline_ipc::sessions::{Database, DatabaseCounters, LoginSettings, Role};
+use waterline_ipc::table_counts::DatabaseTableCounts;
 
 use super::handshake::to_log_text;
 use super::startup::PEER_ROLE;
@@ -42,6 +43,8 @@ struct State {
     counts_by_database: HashMap<u32, usize>,
     /// The totals are these plus the counters of the connected clients. `None` if PostgreSQL's own counters apply.
     base_counters: Option<DatabaseCounters>,
+    /// Those that sessions have left at their end.
+    table_counts: DatabaseTableCounts,
 }
 
 /// Returns microseconds since the Unix epoch.
@@ -153,6 +156,12 @@ impl Registry {
         let mut totals = state.base_counters.clone()?;
         state.sessions.values().for_each(|session| add_counters(&mut totals, session, 1));
         Some(totals)
+    }
+
+    pub(super) fn take_table_counts(&self) -> DatabaseTableCounts {
+        let mut table_counts = std::mem::take(&mut self.state.lock().table_counts);
+        self.list_sessions().iter().for_each(|session| session.move_table_counts(&mut table_counts));
+        table_counts
     }
 
     pub(super) fn reset_counters(&self, database_oid: u32) {
@@ -273,6 +282,7 @@ impl Drop for SessionGuard {
     fn drop(&mut self) {
         let mut state = self.registry.state.lock();
         state.sessions.remove(&self.number);
+        self.move_table_counts(&mut state.table_counts);
         if !self.startup.is_peer() {
             state.adjust_counts(&self.startup, -1);
         }

@@ -10,6 +10,7 @@ use tokio_rustls::rustls::SupportedCipherSuite;
 use waterline_ipc::sessions::{
     Activity, ClientIdentity, LoginSettings, SessionCounter, SessionCounters, SessionInfo, SessionState, TlsInfo,
 };
+use waterline_ipc::table_counts::{DatabaseTableCounts, TableCounts};
 
 use super::Startup;
 use super::registry::get_current_time;
@@ -53,6 +54,8 @@ pub struct Session {
     backend_pid: AtomicI32,
     /// With the session's counters up to its last change of state.
     activity: Mutex<(Activity, SessionCounters)>,
+    /// Those that PostgreSQL has yet to take.
+    table_counts: Mutex<Vec<TableCounts>>,
     end_cause: OnceLock<EndCause>,
     max_query_bytes: usize,
     pending_signals: AtomicU8,
@@ -81,6 +84,7 @@ impl Session {
             cancel_key: rand::random::<[u8; 32]>()[..key_bytes].into(),
             backend_pid: AtomicI32::new(0),
             activity: Mutex::new((Activity { state_change_time: start_time, ..Activity::default() }, counters)),
+            table_counts: Mutex::default(),
             end_cause: OnceLock::new(),
             max_query_bytes: settings.max_query_bytes,
             pending_signals: AtomicU8::new(0),
@@ -126,6 +130,17 @@ impl Session {
 
     pub fn increment_counter(&self, counter: SessionCounter) {
         self.activity.lock().1[counter as usize] += 1;
+    }
+
+    /// Takes the counts of a transaction that has ended without a backend.
+    pub fn add_table_counts(&self, all_counts: impl IntoIterator<Item = TableCounts>, is_committed: bool) {
+        let totals = &mut *self.table_counts.lock();
+        all_counts.into_iter().for_each(|counts| counts.end_transaction(is_committed).add_to(totals));
+    }
+
+    pub(super) fn move_table_counts(&self, databases: &mut DatabaseTableCounts) {
+        let all_counts = std::mem::take(&mut *self.table_counts.lock());
+        databases.extend((!all_counts.is_empty()).then_some((self.startup.database_oid, all_counts)));
     }
 
     pub fn set_transaction_start_time(&self, time: i64) {
@@ -182,7 +197,7 @@ impl Session {
     }
 
     /// Marks the session as active. Without `query`, the previous text stays. Returns the statement's start time.
-    pub fn begin_statement(&self, query: Option<&[u8]>) -> i64 {
+    pub fn begin_statement(&self, query: Option<&[u8]>, is_query_converted: bool) -> i64 {
         let time = get_current_time();
         let (activity, counters) = &mut *self.activity.lock();
         record_state_change(activity, counters, time);
@@ -190,6 +205,7 @@ impl Session {
         activity.query_start_time = Some(time);
         activity.transaction_start_time.get_or_insert(time);
         if let Some(query) = query {
+            activity.is_query_converted = is_query_converted;
             activity.query.clear();
             activity.query.extend_from_slice(&query[..query.len().min(self.max_query_bytes)]);
         }
@@ -211,6 +227,10 @@ impl Session {
         };
     }
 
+    pub(super) fn is_waiting_for_row(&self) -> bool {
+        self.activity.lock().0.is_waiting_for_row
+    }
+
     /// See [`Activity::is_waiting_for_row`].
     pub fn set_row_wait(&self, is_waiting_for_row: bool) {
         self.activity.lock().0.is_waiting_for_row = is_waiting_for_row;
@@ -221,9 +241,11 @@ impl Session {
         self.backend_pid.store(pid.unwrap_or(0), Ordering::Release);
     }
 
-    /// `name` is the value of a ParameterStatus message, from which PostgreSQL has removed unprintable bytes.
-    pub fn set_application_name(&self, name: &[u8]) {
-        name.clone_into(&mut self.activity.lock().0.application_name);
+    /// PostgreSQL has removed the unprintable bytes from `application_name`.
+    pub fn set_parameters(&self, application_name: &[u8], client_encoding: &[u8]) {
+        let (activity, _) = &mut *self.activity.lock();
+        application_name.clone_into(&mut activity.application_name);
+        client_encoding.clone_into(&mut activity.client_encoding);
     }
 }
 

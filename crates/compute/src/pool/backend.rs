@@ -10,6 +10,7 @@ use waterline_client::gateway::BackendLink;
 use waterline_ipc::dispatch::{Instruction, Settings};
 use waterline_types::Result;
 
+use super::Reserve;
 use super::queue::OwnedQueue;
 use super::slots::Slot;
 use crate::frontend::BackendKey;
@@ -23,7 +24,7 @@ pub struct Backend {
     pub key: BackendKey,
     pub(super) slot: Slot,
     /// See `PoolManager::acquire_reserve_backend`.
-    pub is_reserve: bool,
+    pub reserve: Option<Reserve>,
     pub activity: Arc<Activity>,
     pub settings: Arc<Settings>,
     /// Its pool's, if it did not start with the same defaults.

@@ -9,7 +9,7 @@ use waterline_protocol::config::{TlsConfig, find_setting, split_address};
 
 const DEFAULT_MAX_SESSION_COUNT: usize = 50_000;
 /// A session that cannot share a backend needs its own, so a higher `max_connections` raises their number up to this.
-const BACKEND_COUNT_RANGE: RangeInclusive<usize> = 1000..=10_000;
+const BACKEND_COUNT_RANGE: RangeInclusive<usize> = waterline_protocol::config::DEFAULT_MAX_BACKENDS..=10_000;
 /// Its socket, and its connections for transactions, sequences and advisory locks.
 const DESCRIPTORS_PER_BACKEND: usize = 4;
 /// Descriptors for files and for connections to other roles.

@@ -104,6 +104,14 @@ pub fn render_settings(
         ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
         ("waterline.node_address", context.node.address.clone()),
         ("waterline.node_name", context.node.name.to_string()),
+        // Without a pool, ending a wait frees no backend.
+        (
+            "waterline.max_backends",
+            match context.config.settings.backend_pool_size {
+                Some(0) => i32::MAX.to_string(),
+                _ => connections.max_backend_count.to_string(),
+            },
+        ),
         ("waterline.max_sessions", connections.max_session_count.to_string()),
         ("waterline.has_tls", if connections.tls.is_some() { "on" } else { "off" }.to_owned()),
     ];

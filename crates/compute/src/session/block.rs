@@ -58,7 +58,10 @@ impl PooledSession {
     pub(super) fn should_block_keep_backend(&self) -> bool {
         self.holds_row_locks()
             && !self.state.has_failed_block()
-            && self.backend.as_ref().is_some_and(|own| !(own.is_reserve || own.was_signaled || own.queue.is_used()))
+            && self
+                .backend
+                .as_ref()
+                .is_some_and(|own| !(own.reserve.is_some() || own.was_signaled || own.queue.is_used()))
             && self.may_block_keep_backend()
     }
 
@@ -132,13 +135,14 @@ impl PooledSession {
         if is_commit && self.state.block.as_ref().is_some_and(needs_backend) {
             return Ok(None);
         }
-        let block = self.state.block.take();
+        let mut block = self.state.block.take();
         let Some(mut output) = self.try_answer_command(batch) else {
             self.state.block = block;
             return Ok(None);
         };
         self.state.timeouts = block.as_ref().map_or(self.state.timeouts, |block| block.session_timeouts);
         let mut counter = if is_commit { SessionCounter::Commits } else { SessionCounter::Rollbacks };
+        let table_counts = block.as_mut().map(|block| std::mem::take(&mut block.table_counts));
         match block {
             None => {}
             Some(block) if is_commit => {
@@ -153,6 +157,7 @@ impl PooledSession {
             Some(_) => Box::pin(self.roll_back_block()).await,
         }
         self.session.increment_counter(counter);
+        self.session.add_table_counts(table_counts.unwrap_or_default(), matches!(counter, SessionCounter::Commits));
         Ok(Some(output))
     }
 
@@ -181,7 +186,10 @@ impl PooledSession {
     }
 
     fn release_block(&mut self) {
-        self.state.timeouts = self.state.block.take().map_or(self.state.timeouts, |block| block.session_timeouts);
+        if let Some(block) = self.state.block.take() {
+            self.state.timeouts = block.session_timeouts;
+            self.session.add_table_counts(block.table_counts, false);
+        }
         self.permit = None;
         self.block_slot.iter().for_each(|owned| owned.slot.end_block());
     }

@@ -92,7 +92,7 @@ impl Exchange<'_> {
                 (backends.register_request(self.backend.key.pid, row_hash), lock.map(|lock| self.take_row_ticket(lock)))
             }
         };
-        let (pools, is_reserve) = (&self.scheduler.pools, self.backend.is_reserve);
+        let (pools, is_reserve) = (&self.scheduler.pools, self.backend.reserve.is_some());
         tokio::select! {
             biased;
             reply = self.backend.link.execute_request(self.channel, request) => return reply,

@@ -16,6 +16,8 @@ use crate::pool::{BatchQueue, GrantError};
 
 /// How long a terminated backend has to send its last message.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The SQLSTATE of the only deadline that ends the session.
+const TRANSACTION_TIMEOUT: &str = "25P04";
 
 pub struct Signals {
     session: Arc<Session>,
@@ -140,7 +142,10 @@ impl Signals {
                     Err(end) => return end.into(),
                 },
                 Some(deadline) = async { timer.as_mut().as_pin_mut()?.await; deadline } => {
-                    return Interruption::error(deadline.sqlstate, deadline.message);
+                    return match deadline.sqlstate {
+                        TRANSACTION_TIMEOUT => End::from(ErrorResponse::fatal(TRANSACTION_TIMEOUT, deadline.message)).into(),
+                        sqlstate => Interruption::error(sqlstate, deadline.message),
+                    };
                 }
             }
         }
@@ -178,6 +183,14 @@ impl Deadline {
 
     pub fn for_statement(timeout_ms: u32) -> Option<Self> {
         Self::new(timeout_ms.into(), "57014", "canceling statement due to statement timeout")
+    }
+
+    pub fn for_transaction(start_time: tokio::time::Instant, timeout_ms: u32) -> Self {
+        Self {
+            time: start_time + Duration::from_millis(timeout_ms.into()),
+            sqlstate: TRANSACTION_TIMEOUT,
+            message: "terminating connection due to transaction timeout",
+        }
     }
 
     pub fn for_lock(timeout_ms: u32) -> Option<Self> {

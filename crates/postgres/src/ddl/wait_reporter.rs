@@ -2,10 +2,12 @@
 //!
 //! They know only which transaction waits for which. The report adds the waits for PostgreSQL's own locks, and links each
 //! waiting process to its transactions. A session that holds locks for another node stands for its client there.
+//!
+//! It also moves the gateway's table counts to PostgreSQL's statistics.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pgrx::{pg_guard, pg_sys};
 use waterline_ipc::block_on;
@@ -18,11 +20,14 @@ use crate::ddl::{self};
 use crate::pg::ffi::with_temporary_context;
 use crate::transaction::catalog::shared::{get_peer_transactions, get_state};
 use crate::transaction::catalog::store::{Storage, try_run_separately};
+use crate::transaction::table_counts;
+use crate::transaction::waits::eviction::{QueueHeads, evict_excess_waits};
 use crate::transaction::waits::local_waits::{LocalWait, iter_processes, list_local_waits};
 use crate::transaction::waits::table_waits::PositionHolder;
 use crate::transaction::waits::{LOCK_WAIT_EVENT, get_wait_event, is_waiting_for_storage};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub unsafe fn register() {
     let mut process = ddl::describe_process(c"waterline wait reporter", c"waterline_run_wait_reporter");
@@ -38,15 +43,22 @@ pub unsafe extern "C-unwind" fn waterline_run_wait_reporter(_argument: pg_sys::D
     get_state().storage_wait_event.store(storage_wait_event, Ordering::Relaxed);
     let (node, mut has_reported_edges) = (nodes::hash_name(&nodes::get_own_name()), false);
     let mut position_holder = PositionHolder::default();
+    let (mut queue_heads, mut statistics_time) = (QueueHeads::default(), Instant::now());
     loop {
         ddl::wait_for_latch(REPORT_INTERVAL);
         let waits = with_temporary_context(|| list_local_waits());
         // After a failure the waits stay unlisted, and the next iteration serves them.
         _ = position_holder.serve_waits(&waits);
+        evict_excess_waits(&waits, &mut queue_heads);
         let report = with_temporary_context(|| Report::collect_local_edges(node, waits));
         if has_reported_edges || !report.waiting_pids.is_empty() {
             // A page server forgets a report that is not renewed, so a failure only delays detection.
             has_reported_edges = try_run_separately(|storage| report.send(storage)).unwrap_or(false);
+        }
+        if statistics_time.elapsed() >= STATISTICS_INTERVAL {
+            table_counts::fetch_gateway_counts();
+            pg_sys::pgstat_report_stat(true);
+            statistics_time = Instant::now();
         }
     }
 }

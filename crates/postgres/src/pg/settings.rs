@@ -14,6 +14,7 @@ static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString
 static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
 static STATEMENT_CACHE_KIB: GucSetting<i32> = GucSetting::<i32>::new(8 * 1024);
 static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(1_000_000);
+static MAX_BACKEND_COUNT: GucSetting<i32> = GucSetting::<i32>::new(i32::MAX);
 static IS_POOLED: GucSetting<bool> = GucSetting::<bool>::new(false);
 static IS_DEFERRED_COMMIT_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_DEFERRED_BEGIN_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
@@ -70,6 +71,16 @@ pub unsafe fn define_settings() {
         i32::MAX,
         GucContext::Userset,
         GucFlags::default(),
+    );
+    GucRegistry::define_int_guc(
+        c"waterline.max_backends",
+        c"The gateway's limit on its pooled backends.",
+        c"",
+        &MAX_BACKEND_COUNT,
+        1,
+        i32::MAX,
+        GucContext::Postmaster,
+        GucFlags::NO_SHOW_ALL,
     );
     GucRegistry::define_bool_guc(
         c"waterline.is_pooled",
@@ -312,6 +323,10 @@ pub fn get_statement_cache_bytes() -> usize {
 
 pub fn get_analyze_row_limit() -> u64 {
     ANALYZE_ROW_LIMIT.get() as u64
+}
+
+pub fn get_max_backend_count() -> usize {
+    MAX_BACKEND_COUNT.get() as usize
 }
 
 pub fn get_gateway_socket() -> PathBuf {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, PgBackendStatus};
 use pgrx::{IntoDatum, pg_guard};
-use waterline_ipc::sessions::{DatabaseCounters, SessionInfo, SessionRequest, SessionState};
+use waterline_ipc::sessions::{Activity, DatabaseCounters, SessionInfo, SessionRequest, SessionState};
 
 use super::login_catalog::POSTGRES_EPOCH_MICROSECONDS;
 use super::pids::{get_pid_argument, to_inet};
@@ -154,7 +154,7 @@ unsafe fn build_session_row(session: &SessionInfo, backend_row: Option<Row>) -> 
     let mut row = backend_row.unwrap_or_else(|| build_detached_row(session, is_visible));
     row[column::PID] = Some(session.identity.session_number.into());
     if row[column::QUERY].is_some_and(|text| ffi::get_varlena_bytes(text).starts_with(STUB_PREFIX)) {
-        row[column::QUERY] = to_text(&session.activity.query);
+        row[column::QUERY] = convert_query(&session.activity);
     }
     if is_visible {
         row[column::BACKEND_START] = to_timestamp(session.start_time);
@@ -187,7 +187,7 @@ unsafe fn build_detached_row(session: &SessionInfo, is_visible: bool) -> Row {
     };
     let address = SocketAddr::from(session.identity.client_address);
     row[column::STATE] = state.into_datum();
-    row[column::QUERY] = to_text(&activity.query);
+    row[column::QUERY] = convert_query(activity);
     row[column::WAIT_EVENT_TYPE] = wait_event_type.into_datum();
     row[column::WAIT_EVENT] = wait_event.into_datum();
     row[column::TRANSACTION_START] = activity.transaction_start_time.and_then(to_timestamp);
@@ -198,6 +198,35 @@ unsafe fn build_detached_row(session: &SessionInfo, is_visible: bool) -> Row {
     row[column::BACKEND_TYPE] = "client backend".into_datum();
     column::GSS_FLAGS.into_iter().for_each(|index| row[index] = Some(false.into()));
     row
+}
+
+unsafe fn convert_query(activity: &Activity) -> Option<Datum> {
+    /// PostgreSQL's `MAX_CONVERSION_GROWTH`.
+    const MAX_GROWTH_FACTOR: usize = 4;
+    let Activity { query, is_query_converted, client_encoding, .. } = activity;
+    if *is_query_converted || query.is_ascii() {
+        return to_text(query);
+    }
+    let name = CString::new(&client_encoding[..]).unwrap_or_default();
+    let (encoding, server_encoding) =
+        (pg_sys::pg_char_to_encoding_private(name.as_ptr()), pg_sys::GetDatabaseEncoding());
+    let function = pg_sys::FindDefaultConversionProc(encoding, server_encoding);
+    if function == pg_sys::Oid::INVALID {
+        return to_text(query);
+    }
+    let mut output = vec![0; MAX_GROWTH_FACTOR * query.len() + 1];
+    // The conversion stops at an invalid or incomplete character.
+    pg_sys::pg_do_encoding_conversion_buf(
+        function,
+        encoding,
+        server_encoding,
+        query.as_ptr().cast_mut(),
+        query.len() as i32,
+        output.as_mut_ptr(),
+        output.len() as i32,
+        true,
+    );
+    to_text(&output)
 }
 
 /// `bytes` come from a client, and may be invalid in UTF-8, which is the encoding of every database.

@@ -21,7 +21,14 @@ pub fn install_hooks() {
         (c"pg_stat_get_db_xact_commit", get_counter),
         (c"pg_stat_get_db_xact_rollback", get_counter),
         (c"pg_stat_reset", reset_counters),
+        (c"pg_stat_force_next_flush", force_next_flush),
     ]);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn force_next_flush(call: FunctionCallInfo) -> Datum {
+    crate::transaction::table_counts::fetch_gateway_counts();
+    pg_sys::pg_stat_force_next_flush(call)
 }
 
 #[pg_guard]

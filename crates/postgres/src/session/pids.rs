@@ -1,5 +1,6 @@
 //! The built-in functions that take or return the process id of a backend, or the server's address.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CString;
 use std::net::{IpAddr, SocketAddr};
 
@@ -12,13 +13,14 @@ use super::{gateway, replace_functions};
 use crate::pg::builtin::get_builtin_oid;
 use crate::pg::ffi::call_guarded;
 use crate::transaction::block_locks::{self, PROXY_PID};
-use crate::transaction::waits::list_blocking_pids;
 use crate::transaction::waits::table_waits::is_wait_listed;
+use crate::transaction::waits::{list_blocking_pids, list_row_waits};
 
 /// The columns of `pg_lock_status`.
 const LOCK_DATABASE_INDEX: usize = 1;
 const LOCK_RELATION_INDEX: usize = 2;
 const LOCK_VIRTUAL_ID_INDEX: usize = 5;
+const LOCK_TRANSACTION_INDEX: usize = 6;
 const LOCK_HOLDER_INDEX: usize = 10;
 const LOCK_PID_INDEX: usize = 11;
 const LOCK_MODE_INDEX: usize = 12;
@@ -112,6 +114,7 @@ unsafe extern "C-unwind" fn list_locks(call: FunctionCallInfo) -> Datum {
     let column_count = (*(*result).setDesc).natts as usize;
     let mut values = vec![Datum::null(); column_count];
     let mut nulls = vec![false; column_count];
+    let mut virtual_ids = BTreeMap::new();
     for row in rows {
         let mut tuple = pg_sys::HeapTupleData { t_data: row.cast_mut_ptr(), ..Default::default() };
         pg_sys::heap_deform_tuple(&mut tuple, (*result).setDesc, values.as_mut_ptr(), nulls.as_mut_ptr());
@@ -119,18 +122,56 @@ unsafe extern "C-unwind" fn list_locks(call: FunctionCallInfo) -> Datum {
         let is_listed = values[LOCK_GRANTED_INDEX].value() != 0 || is_wait_listed(pid);
         if let Some(pid) = pids.to_visible_pid(pid).filter(|_| is_listed && pid != PROXY_PID) {
             values[LOCK_PID_INDEX] = pid.into();
+            virtual_ids.insert(pid, Some(values[LOCK_HOLDER_INDEX]));
             pg_sys::tuplestore_putvalues((*result).setResult, (*result).setDesc, values.as_ptr(), nulls.as_ptr());
         }
     }
-    put_detached_locks(call, column_count);
+    put_detached_locks(call, column_count, &mut virtual_ids);
+    put_row_waits(call, column_count, &virtual_ids);
     Datum::null()
 }
 
+/// Adds the locks by which PostgreSQL shows the waits for rows. A holder's process id stands for its transaction id.
+unsafe fn put_row_waits(call: FunctionCallInfo, column_count: usize, virtual_ids: &BTreeMap<i32, Option<Datum>>) {
+    let put_lock = |pid: i32, holder_pid: Option<i32>| {
+        let is_granted = holder_pid == Some(pid);
+        let mut row = vec![None; column_count];
+        row[0] = if holder_pid.is_some() { "transactionid" } else { "tuple" }.into_datum();
+        row[LOCK_TRANSACTION_INDEX] = holder_pid.map(Datum::from);
+        row[LOCK_HOLDER_INDEX] = virtual_ids.get(&pid).copied().unwrap_or_else(|| format!("-1/{pid}").into_datum());
+        row[LOCK_PID_INDEX] = Some(pid.into());
+        row[LOCK_MODE_INDEX] =
+            if is_granted || holder_pid.is_none() { "ExclusiveLock" } else { "ShareLock" }.into_datum();
+        (row[LOCK_GRANTED_INDEX], row[LOCK_FAST_PATH_INDEX]) = (Some(is_granted.into()), Some(false.into()));
+        super::activity::put_row(call, &row);
+    };
+    let (pids, waits) = PidMap::capture_around(|| list_row_waits());
+    let mut local_holder_pids = BTreeSet::new();
+    for (pid, holder_pids) in waits {
+        // A holder on another node has the id 0, which is the lowest.
+        let holder_pid = holder_pids.into_iter().rev().find_map(|pid| pids.to_visible_pid(pid));
+        if let Some(pid) =
+            pids.to_visible_pid(pid).filter(|&pid| holder_pid.is_some_and(|holder_pid| holder_pid != pid))
+        {
+            put_lock(pid, holder_pid);
+            local_holder_pids.extend(holder_pid.filter(|&pid| pid != 0));
+        }
+    }
+    local_holder_pids.into_iter().for_each(|pid| put_lock(pid, Some(pid)));
+    let sessions = gateway::send_request(SessionRequest::ListRowWaiters);
+    sessions.iter().for_each(|session| put_lock(session.identity.session_number, None));
+}
+
 /// Adds the table locks and the virtual transaction id of each detached block to the result of `pg_lock_status`.
-unsafe fn put_detached_locks(call: FunctionCallInfo, column_count: usize) {
+unsafe fn put_detached_locks(
+    call: FunctionCallInfo,
+    column_count: usize,
+    virtual_ids: &mut BTreeMap<i32, Option<Datum>>,
+) {
     for block in block_locks::iter_detached_blocks() {
         let tag = block.get_lock().to_tag();
         let transaction_id = format!("{}/{}", tag.locktag_field1, tag.locktag_field2).into_datum();
+        virtual_ids.insert(block.slot.get_session_number(), transaction_id);
         let put_lock = |lock_type: &str, mode: u32, object: &[(usize, Option<Datum>)]| {
             let mode_name = pg_sys::GetLockmodeName(tag.locktag_lockmethodid.into(), mode as i32);
             let mut row = vec![None; column_count];

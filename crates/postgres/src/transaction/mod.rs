@@ -18,6 +18,7 @@ pub mod snapshot;
 pub mod speculation;
 pub mod spill;
 pub mod suspension;
+pub mod table_counts;
 pub mod temporary_tables;
 pub mod waits;
 

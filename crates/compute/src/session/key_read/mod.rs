@@ -18,6 +18,7 @@ use waterline_ipc::block_table::{MAX_LOCK_COUNT, TableLock};
 use waterline_ipc::dispatch::{Completion, DetachedBlock, IsolationLevel};
 use waterline_ipc::read_plan::ReadPlan;
 use waterline_ipc::sessions::SessionCounter;
+use waterline_ipc::table_counts::TableCounts;
 use waterline_types::{ColumnMask, Lsn, Result};
 
 use self::cache::{CachedPlan, Lookup};
@@ -127,6 +128,7 @@ impl PooledSession {
             cause = self.signals.wait_for_interruption(deadline) => Err(CommitFailure::Interrupted(cause)),
         };
         self.channel.end_reads();
+        let row_count = matches!(result, Ok(Some((_, Some(_))))).into();
         let (output, has_succeeded) = match result {
             Ok(Some((lsn, row))) => {
                 self.state.known_lsn = self.state.known_lsn.max(lsn);
@@ -152,6 +154,11 @@ impl PooledSession {
         }
         if output.is_some() {
             GATEWAY_READS.increment(1);
+            let counts = plan.counted_index_oid.map(|index_oid| TableCounts::for_index_scan(index_oid, row_count));
+            match (&mut self.state.block, counts) {
+                (Some(block), Some(counts)) => counts.add_to(&mut block.table_counts),
+                _ => self.session.add_table_counts(counts, has_succeeded),
+            }
             self.state.replace_unnamed_statement(batch, &[]);
             self.state.record_unnamed_definition(batch, cached.unnamed_definition.clone(), false);
             let counter = if has_succeeded { SessionCounter::Commits } else { SessionCounter::Rollbacks };

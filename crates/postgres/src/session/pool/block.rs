@@ -20,7 +20,7 @@ use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::transaction::catalog::freshness;
 use crate::transaction::savepoints::{self, Savepoints};
-use crate::transaction::{block_locks, handle, snapshot, speculation, suspension};
+use crate::transaction::{block_locks, handle, snapshot, speculation, suspension, table_counts};
 use crate::{ddl, session};
 
 /// Resuming a block takes one step for each of its commands that has written.
@@ -55,6 +55,10 @@ struct BackendState {
 static SLOT_INDEX: BackendLocal<Cell<Option<u32>>> = BackendLocal::new(Cell::new(None));
 /// The last batch has ended in a block that did not detach.
 static HAS_KEPT_BACKEND: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The batch has resumed a block with table counts.
+static HAS_RESUMED_COUNTS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The batch's last error was 40001.
+static HAS_RETRYABLE_ERROR: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// Has one child for each portal.
 static PORTAL_PARENT_CONTEXT: BackendLocal<Cell<pg_sys::MemoryContext>> =
     BackendLocal::new(Cell::new(std::ptr::null_mut()));
@@ -134,6 +138,8 @@ unsafe fn may_detach() -> bool {
         && pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId
         && pg_sys::MyXactFlags & !(pg_sys::XACT_FLAGS_PIPELINING as i32) == 0
         && !handle::are_identifiers_exposed()
+        // `pg_stat_xact_user_functions` shows the calls of this process.
+        && pg_sys::pgstat_track_functions == pg_sys::TrackFunctionsLevel::TRACK_FUNC_OFF as i32
 }
 
 /// The unnamed portal does not count once it has run to completion.
@@ -176,6 +182,7 @@ unsafe fn try_detach() -> Option<Detachment> {
     let (begin, timeouts, savepoints) = (begin::describe_block(), get_timeouts(), Savepoints::capture());
     let (catalog_lsn, has_snapshot) = (freshness::get_transaction_catalog_lsn(), pg_sys::FirstSnapshotSet);
     let row_ids = table::detach_row_ids();
+    let table_counts = if has_snapshot || lock_count > 0 { table_counts::take_counts() } else { Vec::new() };
     let (transaction, triggers) = table::capture_triggers(|| {
         suspension::suspend_transaction(|| {
             pg_sys::EndTransactionBlock(false);
@@ -205,6 +212,7 @@ unsafe fn try_detach() -> Option<Detachment> {
         session_timeouts: get_timeouts(),
         backend_state,
         transaction,
+        table_counts,
     });
     Some(Detachment { begin, timeouts, block })
 }
@@ -222,6 +230,30 @@ pub unsafe fn describe_read_only_block() -> DetachedBlock {
 
 /// Must run at the end of each batch. Leaves no speculation, and no transaction of an attempt that is discarded.
 pub unsafe fn end_batch() -> Option<Detachment> {
+    let detachment = detach_or_keep_block();
+    if HAS_RESUMED_COUNTS.take() && speculation::is_discarded() {
+        table_counts::discard_counts();
+    }
+    detachment
+}
+
+pub fn record_error(sqlstate: &[u8]) {
+    HAS_RETRYABLE_ERROR.set(sqlstate == b"40001");
+}
+
+/// Ends a block that has failed outside its savepoints, and so has no effects left. An overload fails many blocks at once, whose
+/// clients may need a backend for another connection before they roll back.
+unsafe fn try_detach_failed_block() -> Option<Detachment> {
+    (pg_sys::GetCurrentTransactionNestLevel() == 1 && is_detaching_enabled()).then_some(())?;
+    let begin = DeferredBegin { is_aborted: true, ..begin::describe_block() };
+    pg_sys::AbortOutOfAnyTransaction();
+    // `pg_stat_database` counts the block when it ends.
+    (*pgstat_prep_database_pending(pg_sys::MyDatabaseId)).xact_rollback -= 1;
+    Some(Detachment { begin, timeouts: get_timeouts(), block: None })
+}
+
+unsafe fn detach_or_keep_block() -> Option<Detachment> {
+    let has_retryable_error = HAS_RETRYABLE_ERROR.take();
     HAS_KEPT_BACKEND.set(false);
     if !pg_sys::IsTransactionBlock() {
         return None;
@@ -231,7 +263,11 @@ pub unsafe fn end_batch() -> Option<Detachment> {
     if speculation::is_speculating() && !speculation::is_reading_cache() {
         speculation::try_validate();
     }
-    let detached_block = if speculation::is_discarded() { None } else { try_detach() };
+    let detached_block = match () {
+        () if speculation::is_discarded() => None,
+        () if has_retryable_error && pg_sys::IsAbortedTransactionBlockState() => try_detach_failed_block(),
+        () => try_detach(),
+    };
     if speculation::is_speculating() {
         speculation::try_validate();
     }
@@ -266,6 +302,8 @@ pub unsafe fn resume_block(begin: DeferredBegin, block: &DetachedBlock) {
     block.transaction.iter().for_each(suspension::resume_transaction);
     triggers.into_iter().for_each(|triggers| triggers.queue_events());
     savepoints.restore();
+    table_counts::add_counts(pg_sys::MyDatabaseId, block.table_counts.clone());
+    HAS_RESUMED_COUNTS.set(!block.table_counts.is_empty());
     if begin.is_aborted {
         pg_sys::AbortCurrentTransaction();
     }

@@ -40,6 +40,13 @@ static IS_TIMEOUT_SHORTENED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::
 /// The cancel request is for a statement that PostgreSQL has yet to read.
 static IS_CANCEL_RETAINED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
+/// See `Dispatch::earlier_attempts_ms`. The batch's first statement takes it.
+static EARLIER_ATTEMPTS_MS: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
+
+pub fn set_earlier_attempts_ms(duration_ms: u32) {
+    EARLIER_ATTEMPTS_MS.set(duration_ms);
+}
+
 pub fn record_arrival(time_ns: u64) {
     WAIT_DURATION_NS.set(Some(get_monotonic_ns().saturating_sub(time_ns)));
 }
@@ -133,6 +140,13 @@ pub unsafe fn check_statement_start(utility_statement: *const pg_sys::Node) {
         // The statement may change the timeout.
         Some(NodeTag::T_VariableSetStmt) => WAIT_DURATION_NS.set(Some(0)),
         _ => {
+            let earlier_ms = i64::from(EARLIER_ATTEMPTS_MS.take());
+            if earlier_ms > 0 && get_timeout_active(TRANSACTION_TIMEOUT) {
+                enable_timeout_at(
+                    TRANSACTION_TIMEOUT,
+                    get_timeout_finish_time(TRANSACTION_TIMEOUT) - earlier_ms * 1000,
+                );
+            }
             let wait_ms =
                 get_wait_duration_ms().filter(|&wait_ms| wait_ms > 0 && get_timeout_active(STATEMENT_TIMEOUT));
             WAIT_DURATION_NS.set(None);

@@ -233,6 +233,7 @@ pub fn put_message(message_type: u8, body: &[u8]) {
         ERROR_RESPONSE => {
             output.is_in_prefix = false;
             output.failed_messages.push(position);
+            super::block::record_error(find_field(body, b'C'));
             // SAFETY: PostgreSQL is reporting the error of a batch.
             unsafe { refusal::observe_error(body) };
         }

@@ -153,6 +153,7 @@ unsafe fn certify_statement(execution: &pg_sys::QueryDesc, text: &[u8]) -> Optio
         lock_generation,
         database_oid: pg_sys::MyDatabaseId.into(),
         relation_oid: table.rd_id.into(),
+        counted_index_oid: pg_sys::pgstat_track_counts.then_some(index_oid.into()),
         table: layout.id,
         argument_count,
         key,

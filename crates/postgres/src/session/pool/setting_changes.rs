@@ -59,10 +59,35 @@ fn has_local_arguments(text: &str) -> bool {
     length.and_then(|length| arguments[..length].rsplit(',').next()).is_some_and(|last| last.trim() == "true")
 }
 
+/// Returns `text` with empty literals and quoted names, and without comments. Returns `None` for an escape, a dollar quote or a nested
+/// comment, and for DO, whose literal is code.
+fn remove_literals(text: &str) -> Option<String> {
+    let has_dollar_quote =
+        text.split('$').skip(1).any(|after| !after.starts_with(|first: char| first.is_ascii_digit()));
+    (!has_dollar_quote && !text.contains('\\')).then_some(())?;
+    let (mut code, mut rest) = (String::new(), text);
+    while let Some(first) = rest.chars().next() {
+        let (replacement, after) = match rest.as_bytes() {
+            [b'\'' | b'"', ..] => ("''", rest[1..].split_once(first)?.1),
+            [b'-', b'-', ..] => (" ", rest.split_once(['\n', '\r']).unwrap_or_default().1),
+            [b'/', b'*', ..] => {
+                let (comment, after) = rest[2..].split_once("*/")?;
+                (!comment.contains("/*") && !comment.ends_with('/')).then_some((" ", after))?
+            }
+            _ => rest.split_at(first.len_utf8()),
+        };
+        code.push_str(replacement);
+        rest = after;
+    }
+    let has_do_command = iter_occurrences(&code, "do").any(|(before, _)| may_precede_command(before));
+    (!has_do_command).then_some(code)
+}
+
 /// `text` is SQL or PL/pgSQL, in lower case.
 fn has_setting_change(text: &str) -> bool {
+    let code = remove_literals(text);
     let is_change = |word| {
-        iter_occurrences(text, word).any(|(before, after)| {
+        iter_occurrences(code.as_deref().unwrap_or(text), word).any(|(before, after)| {
             let is_scope = |scope| after.trim_start().strip_prefix(scope)?.chars().next().filter(|c| c.is_whitespace());
             may_precede_command(before) && !(word == "set" && LOCAL_SCOPES.into_iter().any(|s| is_scope(s).is_some()))
         })

@@ -29,13 +29,13 @@ const MAX_RETAINED_COUNT: usize = 512;
 pub struct Definition {
     /// Comes first, so that it can be decoded alone.
     is_execute: bool,
-    pub parameter_types: Vec<u32>,
+    parameter_types: Vec<u32>,
     /// `None` if the statement returns no rows.
     columns: Option<Vec<Column>>,
     has_standard_strings: bool,
 }
 
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Column {
     name: CString,
     type_oid: u32,
@@ -88,19 +88,10 @@ impl Definition {
         postcard::to_extend(self, output).expect("a definition is serializable").into()
     }
 
-    pub fn decode(encoded: &[u8]) -> Self {
+    fn decode(encoded: &[u8]) -> Self {
         match encoded {
             [] => Self::default(),
             _ => postcard::from_bytes(encoded).expect("a backend encoded the definition"),
-        }
-    }
-
-    /// Makes PostgreSQL refuse `plan` at its next use if its result type is not this one.
-    pub unsafe fn restore_columns(&self, plan: &mut CachedPlanSource) {
-        if Self::describe_plan(plan).columns != self.columns {
-            let _switch = ffi::ContextSwitch::new(plan.context);
-            plan.resultDesc = self.columns.as_deref().map_or(null_mut(), |columns| create_result_descriptor(columns));
-            plan.is_valid &= !pg_sys::stmt_requires_parse_analysis(plan.raw_parse_tree);
         }
     }
 }
@@ -133,7 +124,7 @@ unsafe fn create_result_descriptor(columns: &[Column]) -> pg_sys::TupleDesc {
 }
 
 /// Returns a saved plan. Does not read the catalog, since the transaction may be absent or aborted.
-unsafe fn create_plan(definition: &[u8]) -> *mut CachedPlanSource {
+pub unsafe fn create_plan(definition: &[u8]) -> *mut CachedPlanSource {
     let (text, encoded) = split_definition(definition);
     let mut definition = Definition::decode(encoded);
     let text = text.as_ptr();

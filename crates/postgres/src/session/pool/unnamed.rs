@@ -4,17 +4,19 @@ use std::cell::{Cell, RefCell};
 use std::ffi::CStr;
 use std::mem::offset_of;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use pgrx::pg_sys::{self, CachedPlanSource, dlist_node};
 use waterline_ipc::dispatch::MessagePosition;
 
 use super::statements::{self, Definition};
 use crate::pg::local::BackendLocal;
 
+const EMPTY_PARSE_MESSAGE: &[u8] = b"P\0\0\0\x08\0\0\0\0";
+
 /// The head of PostgreSQL's private, circular list of saved plans. It appends each plan that it saves.
 static PLAN_LIST_HEAD: BackendLocal<Cell<*mut dlist_node>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));
-/// Of the statement that the dispatch's prefix parses.
-static RESTORED_DEFINITION: BackendLocal<RefCell<Option<Definition>>> = BackendLocal::new(RefCell::new(None));
+/// The Parse message in the dispatch's prefix, and its statement's definition.
+static RESTORED_STATEMENT: BackendLocal<RefCell<Option<(Bytes, Bytes)>>> = BackendLocal::new(RefCell::new(None));
 /// Of the batch's last Parse of the unnamed statement that succeeded.
 static PARSED_DEFINITION: BackendLocal<RefCell<Option<(MessagePosition, Bytes)>>> =
     BackendLocal::new(RefCell::new(None));
@@ -27,20 +29,24 @@ pub unsafe fn find_plan_list() {
     pg_sys::DropCachedPlan(plan);
 }
 
-/// Must run before each batch. Returns `prefix`, which declares the parameter types of `definition` if that is given.
+/// Must run before each batch. Returns the message to run for `prefix`. If that is the Parse of a statement with `definition`, it
+/// parses an empty statement instead, which takes no snapshot and succeeds in a failed block.
 pub fn prepare_prefix(prefix: Bytes, definition: Option<Bytes>) -> Bytes {
-    RESTORED_DEFINITION.replace(definition.map(|encoded| Definition::decode(&encoded)));
-    let Some(Definition { parameter_types, .. }) = &*RESTORED_DEFINITION.borrow() else { return prefix };
-    // A message with more parameters cannot be bound.
-    let Ok(type_count) = u16::try_from(parameter_types.len()) else { return prefix };
-    // The header, the empty name and the text.
-    let text = CStr::from_bytes_until_nul(&prefix[6..]).expect("a backend has accepted the message");
-    let mut message = prefix[..6 + text.count_bytes() + 1].to_vec();
-    message.put_u16(type_count);
-    parameter_types.iter().for_each(|&type_oid| message.put_u32(type_oid));
-    let length = message.len() as u32 - 1;
-    message[1..5].copy_from_slice(&length.to_be_bytes());
-    message.into()
+    let message = if definition.is_some() { Bytes::from_static(EMPTY_PARSE_MESSAGE) } else { prefix.clone() };
+    RESTORED_STATEMENT.replace(definition.map(|definition| (prefix, definition)));
+    message
+}
+
+/// Turns `plan` into the statement of `parse_message`. PostgreSQL analyzes that at its first use, like a restored named statement.
+unsafe fn restore_statement(plan: &mut CachedPlanSource, parse_message: &[u8], definition: &[u8]) {
+    // The header and the empty name precede the text.
+    let text = CStr::from_bytes_until_nul(&parse_message[6..]).expect("a backend has accepted the message");
+    let text = CStr::from_ptr(pg_sys::pg_client_to_server(text.as_ptr(), text.count_bytes() as i32));
+    let restored = *statements::create_plan(&[text.to_bytes_with_nul(), definition].concat());
+    // Only PostgreSQL can replace its pointer, so `plan` keeps its address and its position in the list.
+    ((*restored.node.prev).next, (*restored.node.next).prev) = (restored.node.next, restored.node.prev);
+    pg_sys::MemoryContextSetParent(plan.context, restored.context);
+    *plan = CachedPlanSource { node: plan.node, ..restored };
 }
 
 /// Must run when PostgreSQL sends ParseComplete. `position` is `None` for the prefix.
@@ -49,7 +55,11 @@ pub unsafe fn observe_parse(position: Option<MessagePosition>) {
         &mut *(*PLAN_LIST_HEAD.get()).prev.byte_sub(offset_of!(CachedPlanSource, node)).cast::<CachedPlanSource>();
     super::unprepared::complete_parse(plan);
     match position {
-        None => RESTORED_DEFINITION.take().into_iter().for_each(|definition| definition.restore_columns(plan)),
+        None => {
+            if let Some((message, definition)) = RESTORED_STATEMENT.take() {
+                restore_statement(plan, &message, &definition);
+            }
+        }
         Some(position) if CStr::from_ptr((*plan.query_context).name) == c"unnamed prepared statement" => {
             PARSED_DEFINITION.replace(Some((position, Definition::describe_plan(plan).append_to(Vec::new()))));
         }

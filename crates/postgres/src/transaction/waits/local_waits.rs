@@ -12,8 +12,8 @@ use crate::transaction::block_locks;
 
 pub struct LocalWait {
     pub waiter: *mut PGPROC,
-    lock: *mut pg_sys::LOCK,
-    start_time: u64,
+    pub(super) lock: *mut pg_sys::LOCK,
+    pub(super) start_time: u64,
     pub holder_pid: i32,
     /// The other process does not hold the lock, but is ahead in its queue.
     pub is_queued_behind: bool,

@@ -4,6 +4,7 @@
 //! process asks the page servers about such backends, so a request that does not wait costs nothing.
 
 pub mod epochs;
+pub mod eviction;
 pub mod local_waits;
 pub mod queue_waits;
 pub mod table_waits;
@@ -89,6 +90,16 @@ fn list_holder_pids(waits: &LockWaits, pid: i32) -> BTreeSet<i32> {
         own_edges.map(|edge| edge.holder).partition(|holder| matches!(holder, Participant::Row { .. }));
     holders.extend(waits.edges.iter().filter(|edge| rows.contains(&edge.waiter)).map(|edge| edge.holder));
     holders.iter().map(|holder| pids.get(holder).copied().unwrap_or(REMOTE_PID)).collect()
+}
+
+/// Returns each process that is shown waiting for a row, with the processes that block it.
+pub unsafe fn list_row_waits() -> Vec<(i32, BTreeSet<i32>)> {
+    let waits = LazyCell::new(|| store::try_run_separately(|storage| block_on(storage.list_lock_waits())));
+    let waiters = local_waits::iter_processes().filter(|&process| {
+        get_wait_event(process).load(Ordering::Relaxed) == LOCK_WAIT_EVENT && (*process).waitLock.is_null()
+    });
+    let pids = waiters.map(|process| (*process).pid);
+    pids.filter_map(|pid| Some((pid, list_holder_pids(waits.as_ref().ok()?, pid)))).collect()
 }
 
 /// Returns the processes that block `pid`. A transaction that has left its backend has its session's number instead.

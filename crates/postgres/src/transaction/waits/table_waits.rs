@@ -18,8 +18,8 @@ use pgrx::pg_sys::{self, Datum, LockTagType, Oid, PGPROC};
 use waterline_ipc::block_on;
 use waterline_types::{Lsn, Result};
 
-use super::epochs;
 use super::local_waits::{LocalWait, iter_processes};
+use super::{epochs, eviction};
 use crate::pg::{ffi, interrupt_hook};
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::{self, StorageTransaction, speculation};
@@ -41,6 +41,8 @@ struct ProcessState {
     new_lsn: AtomicU64,
     /// The transaction's first such position, or 0. The reporter keeps it readable.
     oldest_lsn: AtomicU64,
+    /// The `waitStart` of a wait that must fail, or 0.
+    evicted_start_time: AtomicU64,
 }
 
 /// By process number.
@@ -70,7 +72,7 @@ pub unsafe fn register_client_backend() {
     // A snapshot for parsing or planning precedes every hook, and needs an epoch too.
     pg_sys::GetTransactionSnapshot();
     epochs::locate_static_snapshots();
-    interrupt_hook::install_hook(complete_deferred_work);
+    interrupt_hook::install_hook(handle_interrupt);
     get_state(pg_sys::MyProc).serves_clients.store(true, Relaxed);
     pg_sys::before_shmem_exit(Some(unregister_client_backend), Datum::null());
 }
@@ -85,9 +87,22 @@ pub fn is_client_backend() -> bool {
     get_own_state().is_some_and(|state| state.serves_clients.load(Relaxed))
 }
 
+pub(super) unsafe fn serves_clients(process: *mut PGPROC) -> bool {
+    get_state(process).serves_clients.load(Relaxed)
+}
+
+pub(super) unsafe fn get_evicted_start_time(process: *mut PGPROC) -> &'static AtomicU64 {
+    &get_state(process).evicted_start_time
+}
+
 /// Must run whenever `Transaction::has_deferred_work` changes.
 pub fn set_deferred_work(has_deferred_work: bool) {
     get_own_state().inspect(|state| state.has_deferred_work.store(has_deferred_work, Relaxed));
+}
+
+unsafe fn handle_interrupt() {
+    eviction::check_eviction();
+    complete_deferred_work();
 }
 
 /// Runs inside PostgreSQL's wait for a lock, where no other lock may be requested.
