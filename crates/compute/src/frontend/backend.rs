@@ -80,18 +80,19 @@ impl Frontend {
         let mut socket = self.send_packet(&packet).await.map_err(convert_error)?;
         let mut input = BytesMut::new();
         let mut greeting = Vec::new();
-        let mut key = BackendKey::default();
-        loop {
+        let (mut key, mut is_ready) = (BackendKey::default(), false);
+        // A notice, or the error that ends the backend, can follow ReadyForQuery.
+        while !(is_ready && input.is_empty()) {
             let message = read_message(&mut socket, &mut input).await?;
             let mut body = &message[wire::HEADER_BYTES..];
             match message[0] {
                 b'S' | b'N' => greeting.put(message),
                 b'K' => key = BackendKey { pid: body.get_i32(), secret: body.get_u32() },
-                // Only the error that ends the backend can follow.
-                b'Z' if input.is_empty() => return Ok(StartedBackend { socket, key, greeting: greeting.into() }),
+                b'Z' => is_ready = true,
                 _ => {}
             }
         }
+        Ok(StartedBackend { socket, key, greeting: greeting.into() })
     }
 
     /// Returns once the backend has been sent the signal, or PostgreSQL has exited.

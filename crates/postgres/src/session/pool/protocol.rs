@@ -171,7 +171,10 @@ unsafe extern "C-unwind" fn flush_login() -> c_int {
     let socket_methods = *SOCKET_METHODS.get();
     let status = call_guarded!((socket_methods.flush)());
     PqCommMethods = SOCKET_METHODS.get();
+    // The gateway no longer reads the socket.
+    let destination = (&raw mut pg_sys::whereToSendOutput).replace(pg_sys::CommandDest::DestNone);
     super::join_pool();
+    pg_sys::whereToSendOutput = destination;
     set_methods(ProtocolMethods { put_message, flush, ..socket_methods });
     super::wait_for_batch();
     status

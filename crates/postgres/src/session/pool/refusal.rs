@@ -3,8 +3,8 @@
 //! **Invariant.** From such an error to the batch's completion, only transaction statements run. The completion tells the gateway,
 //! which refuses the rest of the pipeline. A dedicated backend refuses that itself, until its input pauses.
 //!
-//! A client can send more at any later time without having read the error. So a statement that does not repeat a refused one ends the
-//! session, if any refused one may have changed the role or a setting.
+//! A client can send more at any later time without having read the error. So a statement other than SET that repeats no refused one
+//! ends the session, if any refused one may have changed the role or a setting that the client has not set since.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::CStr;
@@ -59,6 +59,7 @@ pub unsafe fn observe_error(body: &[u8]) {
         _ => false,
     };
     IS_REFUSING.set(IS_REFUSING.get() || is_refusal);
+    STATEMENTS.borrow_mut().restore_parameters();
     // A cancel request can fail a SET in PostgreSQL too.
     let is_canceled = find_field(body, b'M').ends_with(b"user request");
     let is_in_refused_block = find_field(body, b'C') == b"25P02" && !STATEMENTS.borrow().is_empty();
@@ -95,6 +96,26 @@ pub unsafe fn check_refusal(utility_statement: *const pg_sys::Node) {
     }
 }
 
+/// Returns whether `utility_statement` only changes settings, and so may run under any.
+unsafe fn accept_setting_change(utility_statement: *const pg_sys::Node) -> bool {
+    use pg_sys::VariableSetKind::{VAR_RESET, VAR_SET_DEFAULT, VAR_SET_VALUE};
+    match utility_statement.as_ref().map(|node| node.type_) {
+        Some(NodeTag::T_VariableSetStmt) => {
+            let statement = &*utility_statement.cast::<pg_sys::VariableSetStmt>();
+            if !statement.is_local && matches!(statement.kind, VAR_SET_VALUE | VAR_SET_DEFAULT | VAR_RESET) {
+                STATEMENTS.borrow_mut().accept_parameter(&CStr::from_ptr(statement.name).to_string_lossy());
+            }
+        }
+        Some(NodeTag::T_DiscardStmt) => {
+            if (*utility_statement.cast::<pg_sys::DiscardStmt>()).target == pg_sys::DiscardMode::DISCARD_ALL {
+                STATEMENTS.borrow_mut().accept_all_parameters();
+            }
+        }
+        _ => return false,
+    }
+    true
+}
+
 #[cold]
 unsafe fn check_refused_statements(utility_statement: *const pg_sys::Node) {
     use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK};
@@ -110,7 +131,8 @@ unsafe fn check_refused_statements(utility_statement: *const pg_sys::Node) {
         }
         return;
     }
-    if text.is_some_and(|text| STATEMENTS.borrow_mut().accept_repetition(text)) {
+    let is_repetition = text.is_some_and(|text| STATEMENTS.borrow_mut().accept_repetition(text));
+    if accept_setting_change(utility_statement) || is_repetition {
         return;
     }
     // They stay if reading the catalog fails.
