@@ -14,7 +14,7 @@ from harness.stock_postgres import run_stock_postgres
 DATABASE_NUMBERS = itertools.count()
 STEPS_BEFORE_LAST_CHECK = ["catch_up", "refresh", "sequences", "finalization"]
 STEPS_WITH_SLOT = [*STEPS_BEFORE_LAST_CHECK, "last_check"]
-STEPS_WITHOUT_SLOT = ["slot_drop", "commit"]
+STEPS_WITHOUT_SLOT = ["slot_drop", "commit", "comparison"]
 SCHEMA = """
 CREATE TABLE orders (id serial PRIMARY KEY, total int);
 INSERT INTO orders (total) VALUES (-1);
@@ -75,6 +75,9 @@ def test_rerun_applies_write_after_kill(migration: Migration, fail_points: FailP
 
 @pytest.mark.parametrize("step", STEPS_WITHOUT_SLOT)
 def test_rerun_without_slot_requires_equal_databases(migration: Migration, fail_points: FailPoints, step: str) -> None:
+    if step == "comparison":
+        # Only a rerun has this step.
+        run_paused_cutover(migration, fail_points, "slot_drop", write=None)
     run_paused_cutover(migration, fail_points, step, write=None)
     for write, reversal, cause in [
         (

@@ -1,14 +1,15 @@
 //! The two ends of a migration: `cutover` and `abort`. Either can be repeated after an interruption.
 //!
 //! Invariant: a cutover succeeds only if this very run has shown that the target lacks nothing: by the stream, directly
-//! before it drops the slot, or by comparing all rows if an earlier run has dropped it.
+//! before it drops the slot, or by comparing all rows if an earlier run has dropped it. A [`WriteLock`] keeps that true until
+//! its last step.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use waterline_migration::source::{format_lsn, wait_for_output};
+use waterline_migration::source::format_lsn;
 use waterline_migration::spool::Cursor;
 use waterline_migration::target::Connection;
 use waterline_migration::{PermanentError, get_sqlstate};
@@ -21,14 +22,11 @@ use super::report::OBJECT_NOT_IN_PREREQUISITE_STATE;
 use super::snapshot::release_snapshots;
 use super::state::{COMMAND_LOCK, CUTOVER_FILE, Migration, PLAN_FILE};
 use super::verify::{begin_transactions, compare_tables, verify_rewritten_tables};
-use super::worker::{ApplyGuard, spawn_dependent_process, start_worker, stop_worker};
+use super::worker::{ApplyGuard, start_worker, stop_worker};
+use super::write_lock::{OPEN_WRITERS_QUERY, WriteLock, create_write_error};
 
 /// The source must commit no change for at least this long.
 const MIN_IDLE_DURATION: Duration = Duration::from_millis(500);
-const OPEN_WRITERS_QUERY: &str = "
-SELECT string_agg(name, ', ') FROM (
-    SELECT 'process ' || pid FROM pg_stat_activity WHERE datname = current_database() AND backend_xid IS NOT NULL AND usesysid IS NOT NULL
-    UNION ALL SELECT 'prepared ' || quote_literal(gid) FROM pg_prepared_xacts WHERE database = current_database()) AS writers (name)";
 /// Prints a JSON string that changes with the set of relations and large objects, and then one for each sequence, with the
 /// statement that sets it.
 const UNPUBLISHED_STATE_SCRIPT: &str = r"
@@ -38,12 +36,6 @@ SELECT format('SELECT to_json(format(''SELECT setval(%%L, %%s, %%L);'', %L, last
 FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't'
     AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, pg_class.oid, 'e'))
 ORDER BY oid \gexec";
-
-fn create_write_error(evidence: impl std::fmt::Display) -> PermanentError {
-    PermanentError(format!(
-        "the source is still being written ({evidence}); stop its writers and run the cutover again"
-    ))
-}
 
 /// What a write can change without appearing in the stream. Unlike a dump of the schema, it is quick to read.
 #[derive(PartialEq)]
@@ -109,29 +101,34 @@ async fn require_no_open_writers(migration: &Migration) -> Result<()> {
 }
 
 async fn require_unchanged_source(migration: &Migration) -> Result<()> {
-    // pg_dump would wait for the locks of open DDL.
-    require_no_open_writers(migration).await?;
     match migration.check_source_unchanged().await?.first() {
         Some(table) => Err(create_write_error(format!("{} was rewritten", table.name)).into()),
         None => Ok(()),
     }
 }
 
-/// Returns an LSN through which the source has committed nothing after `cursor` and `state`.
+/// Returns an LSN through which the source has committed nothing after `cursor`.
 async fn require_idle_source(
     migration: &Migration,
     guard: &ApplyGuard<'_>,
     cursor: Cursor,
-    state: &UnpublishedState,
+    lock: &mut WriteLock,
 ) -> Result<u64> {
-    require_unchanged_source(migration).await?;
-    // Must precede the marker, which then follows the commit of each writer that has ended meanwhile.
-    require_no_open_writers(migration).await?;
-    let end_lsn = migration.source.emit_marker().await?;
-    let change_count = guard.count_changes_until(cursor, end_lsn).await?;
-    ensure!(change_count == 0, create_write_error(format!("changes during the cutover: {change_count}")));
-    tokio::try_join!(check_stream_continuity(migration), state.require_unchanged(migration))?;
-    Ok(end_lsn)
+    let check_source = async {
+        require_unchanged_source(migration).await?;
+        let end_lsn = migration.source.emit_marker().await?;
+        let change_count = guard.count_changes_until(cursor, end_lsn).await?;
+        ensure!(change_count == 0, create_write_error(format!("changes during the cutover: {change_count}")));
+        check_stream_continuity(migration).await?;
+        Ok(end_lsn)
+    };
+    lock.run_without_waiters(check_source).await
+}
+
+/// Detects what `lock` only delays, and what it cannot block.
+async fn require_no_later_write(migration: &Migration, lock: &mut WriteLock, state: &UnpublishedState) -> Result<()> {
+    lock.require_no_writers().await?;
+    state.require_unchanged(migration).await
 }
 
 /// Returns an open transaction that has restored the suspended objects and dropped the progress.
@@ -148,13 +145,19 @@ fn format_slot_drop(name: &str) -> String {
     )
 }
 
-/// A wait would outdate the cutover's checks, so this fails instead, and then leaves both the slot and the publication.
-async fn drop_slot_without_waiting(migration: &Migration) -> Result<()> {
+async fn drop_slot(migration: &Migration, lock: &mut WriteLock) -> Result<()> {
     let name = &migration.plan.slot_name;
-    let script =
-        format!("SET lock_timeout = '1s'; BEGIN; DROP PUBLICATION IF EXISTS {name}; {} COMMIT", format_slot_drop(name));
-    let child = spawn_dependent_process(&mut migration.source.create_script_command(&script)?)?;
-    wait_for_output(child).await.map(drop).with_context(|| format!("cannot drop the slot and the publication {name}"))
+    lock.run_script(&format_slot_drop(name)).await.map(drop).with_context(|| format!("cannot drop the slot {name}"))
+}
+
+/// The last step. The publication is dropped in the lock's own transaction, because an event trigger may write a table.
+async fn release_source(migration: &Migration, mut lock: WriteLock, state: &UnpublishedState) -> Result<()> {
+    require_no_later_write(migration, &mut lock, state).await?;
+    let name = &migration.plan.slot_name;
+    let result = lock.run_script(&format!("DROP PUBLICATION IF EXISTS {name}")).await;
+    result.with_context(|| format!("cannot drop the publication {name}"))?;
+    lock.require_no_waiters().await?;
+    lock.run_script("COMMIT").await.map(drop)
 }
 
 /// Returns the LSN through which the target equals the source. Until the slot is dropped, an error lets the migration continue.
@@ -182,13 +185,17 @@ async fn cut_over_with_slot(migration: &Migration) -> Result<u64> {
     let finalization = begin_finalization(migration).await?;
     pause_if_enabled("cutover_after_finalization");
     idle_timer.await;
-    let end_lsn = require_idle_source(migration, &guard, cursor, &state).await?;
+    require_no_open_writers(migration).await?;
+    let mut lock = WriteLock::acquire_lock(migration).await?;
+    let end_lsn = require_idle_source(migration, &guard, cursor, &mut lock).await?;
     stop_worker(migration).await?;
     pause_if_enabled("cutover_after_last_check");
-    drop_slot_without_waiting(migration).await?;
+    require_no_later_write(migration, &mut lock, &state).await?;
+    drop_slot(migration, &mut lock).await?;
     pause_if_enabled("cutover_after_slot_drop");
     finalization.execute_script("COMMIT").await?;
     pause_if_enabled("cutover_after_commit");
+    release_source(migration, lock, &state).await?;
     Ok(end_lsn)
 }
 
@@ -198,11 +205,16 @@ async fn cut_over_without_slot(migration: &Migration, lsn: u64) -> Result<u64> {
     begin_finalization(migration).await?.execute_script("COMMIT").await?;
     refresh_materialized_views(migration).await?;
     require_no_open_writers(migration).await?;
+    let mut lock = WriteLock::acquire_lock(migration).await?;
     let state = UnpublishedState::fetch_state(migration).await?;
-    migration.check_schema_unchanged().await?;
     let end_lsn = migration.source.emit_marker().await?;
-    let connections = begin_transactions(migration, "pg_class").await?;
-    let differences = compare_tables(migration, &migration.plan.tables, None, connections).await?;
+    let compare_databases = async {
+        migration.check_schema_unchanged().await?;
+        let connections = begin_transactions(migration, "pg_class").await?;
+        compare_tables(migration, &migration.plan.tables, None, connections).await
+    };
+    let differences = lock.run_without_waiters(compare_databases).await?;
+    pause_if_enabled("cutover_after_comparison");
     ensure!(
         differences.is_empty(),
         PermanentError(format!(
@@ -213,9 +225,8 @@ async fn cut_over_without_slot(migration: &Migration, lsn: u64) -> Result<u64> {
         ))
     );
     state.copy_sequences(migration).await?;
-    require_no_open_writers(migration).await?;
-    state.require_unchanged(migration).await?;
-    drop_slot_without_waiting(migration).await?;
+    drop_slot(migration, &mut lock).await?;
+    release_source(migration, lock, &state).await?;
     Ok(end_lsn)
 }
 

@@ -14,6 +14,7 @@ mod state;
 mod status;
 mod verify;
 mod worker;
+mod write_lock;
 
 use anyhow::Result;
 use clap::Subcommand;
