@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::settings::quote_literal;
+
 pub const TABLES_QUERY: &str = include_str!("tables.sql");
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -110,6 +112,31 @@ impl Table {
 
     pub fn format_writable_columns(&self) -> String {
         Vec::from_iter(self.iter_writable_columns().map(|(_, column)| column.quoted_name.as_str())).join(", ")
+    }
+
+    /// Returns a psql script that prints the result of `query`, which reads this table, in the text format of COPY, and then
+    /// rolls the source's open transaction back.
+    ///
+    /// The planner calls the constant parts of the table's index expressions and statistics. So unless the owner can become
+    /// the migration's role anyway, `query` runs in a SECURITY DEFINER function of the owner, which forbids RESET ROLE.
+    /// The view keeps the privileges and the row security of the migration's role.
+    pub fn format_read_script(&self, query: &str) -> String {
+        format!(
+            r"SELECT oid::regrole AS owner, pg_has_role(oid, current_user, 'MEMBER') AS is_owner_trusted,
+                'waterline_reader_' || pg_backend_pid() AS reader FROM pg_roles WHERE rolname = {} \gset
+            \if :is_owner_trusted
+                SET TRANSACTION READ ONLY; COPY ({query}) TO STDOUT;
+            \else
+                CREATE SCHEMA :reader; CREATE VIEW :reader.result AS {query};
+                GRANT USAGE, CREATE ON SCHEMA :reader TO :owner; GRANT SELECT ON :reader.result TO :owner;
+                CREATE FUNCTION :reader.read_rows() RETURNS SETOF :reader.result SECURITY DEFINER
+                    BEGIN ATOMIC TABLE :reader.result; END;
+                ALTER FUNCTION :reader.read_rows() OWNER TO :owner;
+                SET TRANSACTION READ ONLY; COPY (SELECT (item).* FROM (SELECT :reader.read_rows()) AS items (item)) TO STDOUT;
+            \endif
+            ROLLBACK",
+            quote_literal(&self.owner_name)
+        )
     }
 
     pub fn format_copy_statement(&self) -> String {

@@ -115,14 +115,17 @@ impl Copier<'_> {
         let (columns, first_page) = (table.format_writable_columns(), task * copy.task_page_count);
         let settings = &self.migration.plan.settings;
         let query = format!(
-            "SET enable_seqscan = off; SET lc_monetary = {};
-            COPY (SELECT {columns} FROM ONLY {} WHERE ctid >= '({first_page},0)' AND ctid < '({},0)') TO STDOUT",
-            quote_literal(settings.get_transfer_locale()),
+            "SELECT {columns} FROM ONLY {} WHERE ctid >= '({first_page},0)' AND ctid < '({},0)'",
             table.name,
             first_page + copy.task_page_count
         );
+        let script = format!(
+            "SET enable_seqscan = off; SET lc_monetary = {}; {}",
+            quote_literal(settings.get_transfer_locale()),
+            table.format_read_script(&query)
+        );
         connection.execute_script(&settings.format_write_script(&table.owner_name)).await?;
-        let producer = self.migration.source.spawn_script(&copy.snapshot.format_script(table, &query))?;
+        let producer = self.migration.source.spawn_script(&copy.snapshot.format_script(table, &script))?;
         connection.copy_from_process(&table.format_copy_statement(), producer).await.map_err(allow_retry_after_loss)?;
         connection.execute_script("COMMIT").await
     }

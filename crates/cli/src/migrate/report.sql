@@ -62,6 +62,10 @@ UNION ALL SELECT true, format('the rows of %s are written as its owner, who may 
 FROM tables JOIN table_calls ON table_oid = oid WHERE NOT has_function_privilege(relowner, function_oid, 'EXECUTE')
 UNION ALL SELECT true, format('the role %I cannot publish %s; grant it the role %s', current_user, name, relowner::regrole)
 FROM tables WHERE NOT pg_has_role(relowner, 'USAGE')
+UNION ALL SELECT DISTINCT true, format('the role %I cannot read the tables of %s as their owner; run GRANT %2$s TO %1$I WITH SET TRUE',
+    current_user, relowner::regrole)
+FROM tables WHERE pg_has_role(relowner, 'USAGE') AND NOT pg_has_role(relowner, current_user, 'MEMBER')
+    AND NOT pg_has_role(relowner, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END)
 UNION ALL SELECT true, format('the role %I cannot read all of %s; it needs SELECT and BYPASSRLS', current_user, name)
 FROM relations WHERE relkind IN ('r', 'S') AND NOT is_member AND (NOT has_table_privilege(oid, 'SELECT') OR row_security_active(oid))
 UNION ALL SELECT true, format('%s is unlogged, so its changes cannot be followed; run ALTER TABLE %1$s SET LOGGED', name)

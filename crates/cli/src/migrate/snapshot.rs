@@ -83,7 +83,7 @@ impl Snapshot {
     /// hides rows from the snapshot or moves them to other pages.
     pub fn format_script(&self, table: &Table, query: &str) -> String {
         format!(
-            "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{}'; LOCK ONLY {} IN ACCESS SHARE MODE;
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{}'; LOCK ONLY {} IN ACCESS SHARE MODE;
             DO $$ BEGIN
                 IF {FINGERPRINT_EXPRESSION} <> '{}' THEN
                     RAISE 'another snapshot has the name of the exported one' USING ERRCODE = '55000';

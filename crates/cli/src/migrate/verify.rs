@@ -63,9 +63,10 @@ pub async fn compare_tables<'a>(
         let mut differences = Vec::new();
         while let Some(table) = take_table() {
             let query = format_checksum_query(table);
+            let read_script = table.format_read_script(&query);
             let script = match snapshot {
-                Some(snapshot) => snapshot.format_script(table, &query),
-                None => format!("BEGIN READ ONLY; {query}"),
+                Some(snapshot) => snapshot.format_script(table, &read_script),
+                None => format!("BEGIN; {read_script}"),
             };
             connection.execute_script(&format_role_statement(&table.owner_name)).await?;
             let results = tokio::try_join!(migration.source.run_script(&script), connection.query_rows(&query, &[]));
