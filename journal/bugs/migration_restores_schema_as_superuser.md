@@ -7,5 +7,5 @@ Found by a model that fixed [the same fault for rows](migration_gives_owner_supe
 - **Fix.** With `waterline.expression_role`, `fmgr_hook` switches each such call to the object's owner in a security-restricted operation, and
   `RESET ALL` follows each object. Only functions that the executor prepares are hooked, because a hooked function is not inlined, which changes what
   counts as immutable. Running the DDL itself as the owner was rejected: it would need privileges that the owner may lack.
-- **Cost.** Built-in functions have no hook, so such a call of one that is not immutable is refused, unless the owner is a superuser.
+- **Cost.** Built-in functions have no hook, so such a call of one that is not immutable was refused, until [a later fix](migration_fails_on_stable_partition_check.md).
 - **Tests.** `test_migration_restores_schema_as_superuser.py`.

@@ -37,7 +37,12 @@ CREATE TABLE first_refunds PARTITION OF refunds FOR VALUES FROM (1) TO (10);
 INSERT INTO orders VALUES (1)"""
 BUILT_IN_CALL = """
 CREATE DOMAIN code AS int CHECK (query_to_xml('SELECT public.escalate()', true, true, '') IS NOT NULL);
-CREATE VIEW codes AS SELECT '{1}'::code[]"""
+CREATE DOMAIN tenant_code AS int CHECK (
+    query_to_xml('SELECT current_user', true, true, '')::text LIKE '%tenant%'
+    AND NOT has_table_privilege('pg_authid', 'SELECT'));
+CREATE VIEW codes AS SELECT '{1}'::code[], '{1}'::tenant_code[]"""
+FILE_READ = """
+CREATE DOMAIN code AS int CHECK (pg_read_file('PG_VERSION') IS NOT NULL); CREATE VIEW codes AS SELECT '{1}'::code[]"""
 
 
 @pytest.fixture
@@ -71,8 +76,15 @@ def test_constant_calls_and_domain_checks_run_as_owner(migration: Migration) -> 
     assert migration.query_target("SELECT id, gross FROM orders") == [(1, 2)]
 
 
-def test_volatile_built_in_function_is_refused(migration: Migration) -> None:
+def test_volatile_built_in_function_runs_as_owner(migration: Migration) -> None:
     create_tenant_objects(migration, BUILT_IN_CALL)
-    with pytest.raises(CommandError, match=r"VIEW public\.codes: the definition would call query_to_xml"):
-        migration.start_migration("--check")
+    migration.start_migration()
+    migration.run_command("cutover")
     assert not is_tenant_superuser(migration)
+
+
+def test_built_in_function_needs_privilege_of_owner(migration: Migration) -> None:
+    migration.query_source(f"GRANT EXECUTE ON FUNCTION pg_read_file(text) TO {migration.database}")
+    create_tenant_objects(migration, FILE_READ)
+    with pytest.raises(CommandError, match=r"VIEW public\.codes: permission denied for function pg_read_file"):
+        migration.start_migration("--check")

@@ -1,17 +1,17 @@
 //! `waterline.expression_role`: a superuser's DDL evaluates an object's expressions as that object's owner.
 //!
 //! DDL folds constant calls, and checks the domains of literals and partition bounds. While the setting names a role that is
-//! no superuser, each function that is not built in runs as it, in a security-restricted operation. PostgreSQL has no hook
-//! around a built-in function, so those must be immutable or compute only with dates and times.
+//! no superuser, each function runs as it, in a security-restricted operation, unless it is built in and immutable.
 //! The session must reset this and its other settings after the statement.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CString, c_char, c_int, c_void};
 
 use pgrx::pg_sys::{self, FmgrHookEventType, Oid};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
-use crate::pg::error::Report;
+use crate::pg::builtin::disable_fast_lookup;
+use crate::pg::error::OrRaise;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
 
@@ -58,23 +58,6 @@ unsafe fn get_required_role() -> Option<Oid> {
     Some(pg_sys::get_role_oid(name.as_ptr(), false)).filter(|&role| !pg_sys::superuser_arg(role))
 }
 
-/// Such a built-in function, like `now` or a comparison of a `date` with a `timestamptz`, cannot run a user's code.
-unsafe fn is_stable_time_function(function: Oid) -> bool {
-    const TIME_TYPES: [Oid; 6] = [
-        pg_sys::DATEOID,
-        pg_sys::TIMEOID,
-        pg_sys::TIMETZOID,
-        pg_sys::TIMESTAMPOID,
-        pg_sys::TIMESTAMPTZOID,
-        pg_sys::INTERVALOID,
-    ];
-    let (mut argument_types, mut argument_count) = (std::ptr::null_mut(), 0);
-    let result_type = pg_sys::get_func_signature(function, &mut argument_types, &mut argument_count);
-    pg_sys::func_volatile(function) as u8 == pg_sys::PROVOLATILE_STABLE
-        && (TIME_TYPES.contains(&result_type) || result_type == pg_sys::BOOLOID && argument_count > 0)
-        && (0..argument_count as usize).all(|index| TIME_TYPES.contains(&*argument_types.add(index)))
-}
-
 #[pg_guard]
 unsafe extern "C-unwind" fn prepare_function(
     access: pg_sys::ObjectAccessType::Type,
@@ -86,17 +69,18 @@ unsafe extern "C-unwind" fn prepare_function(
     if let Some((Some(next_hook), ..)) = NEXT_HOOKS.get() {
         call_guarded!(next_hook(access, catalog, object, column, argument));
     }
-    if access != pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE || get_required_role().is_none() {
-        return;
+    let is_call = access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE;
+    let Some(role) = is_call.then(|| get_required_role()).flatten() else { return };
+    if object.to_u32() < pg_sys::FirstGenbkiObjectId {
+        if pg_sys::func_volatile(object) as u8 == pg_sys::PROVOLATILE_IMMUTABLE {
+            return;
+        }
+        // The executor has checked only the superuser's privilege, and a function such as `pg_read_file` checks no other.
+        let result = pg_sys::object_aclcheck(catalog, object, role, pg_sys::ACL_EXECUTE.into());
+        pg_sys::aclcheck_error(result, pg_sys::ObjectType::OBJECT_FUNCTION, pg_sys::get_func_name(object));
+        disable_fast_lookup(object).or_raise();
     }
-    if object.to_u32() >= pg_sys::FirstGenbkiObjectId {
-        PREPARED_FUNCTION.set(Some(object));
-    } else if pg_sys::func_volatile(object) as u8 != pg_sys::PROVOLATILE_IMMUTABLE && !is_stable_time_function(object) {
-        let name = CStr::from_ptr(pg_sys::get_func_name(object)).to_string_lossy();
-        Report::new("42501", format!("the definition would call {name}, which is not immutable, as a superuser"))
-            .with_hint("Move the call into a PL/pgSQL function.")
-            .raise();
-    }
+    PREPARED_FUNCTION.set(Some(object));
 }
 
 #[pg_guard]

@@ -25,6 +25,8 @@ struct BuiltinEntry {
 unsafe extern "C" {
     static fmgr_builtins: BuiltinEntry;
     static fmgr_nbuiltins: libc::c_int;
+    static fmgr_last_builtin_oid: u32;
+    static fmgr_builtin_oid_index: u16;
 }
 
 /// Makes every call through the entry of `function_oid` reach `replacement`, and returns the original function.
@@ -47,7 +49,17 @@ pub fn replace_function(function_oid: u32, name: &CStr, replacement: BuiltinFunc
     Ok(original)
 }
 
-/// Must run in the postmaster, which has one thread. `field` must be a function pointer in a constant table of the server.
+/// Makes this process look up `function` in `pg_proc`, and so consult `needs_fmgr_hook`. The lookup gives the same entry.
+pub unsafe fn disable_fast_lookup(function: pg_sys::Oid) -> Result<()> {
+    /// `InvalidOidBuiltinMapping`.
+    const NO_ENTRY: u16 = u16::MAX;
+    if function.to_u32() > fmgr_last_builtin_oid {
+        return Ok(());
+    }
+    overwrite_constant((&raw const fmgr_builtin_oid_index).wrapping_add(function.to_u32() as usize), NO_ENTRY)
+}
+
+/// No other thread may write the page. `field` must be in a constant table of the server.
 pub unsafe fn overwrite_constant<T>(field: *const T, value: T) -> Result<()> {
     let address = field.expose_provenance();
     set_page_protection(address, libc::PROT_READ | libc::PROT_WRITE)?;
