@@ -39,6 +39,11 @@ class Migration:
     def query_target(self, sql: str) -> list[Row]:
         return fetch_rows(self.cluster.get_postgres_url(database=self.database), sql)
 
+    def has_target_lock_waiter(self) -> bool:
+        query = "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+        node_count = len(self.cluster.get_node_names("compute"))
+        return any(fetch_rows(self.cluster.get_postgres_url(index), query) for index in range(node_count))
+
     def get_path(self, name: str) -> Path:
         return self.state_directory / "waterline-migration" / name
 

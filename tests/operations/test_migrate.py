@@ -208,18 +208,25 @@ def test_password_stays_private_and_verify_finds_a_difference(migration: Migrati
         migration.run_command("verify")
 
 
-def test_transaction_larger_than_a_batch_survives_kills(migration: Migration):
+@pytest.mark.parametrize("is_parallel", [False, True])
+def test_transaction_larger_than_a_batch_survives_kills(migration: Migration, is_parallel: bool):
     migration.query_source("CREATE TABLE logs (id int, body text); ALTER TABLE logs REPLICA IDENTITY FULL")
     migration.query_source("CREATE TABLE items (id int PRIMARY KEY)")
-    migration.start_migration("--parallel-apply")
+    migration.start_migration(*["--parallel-apply"] * is_parallel)
     with migration.cluster.connect_postgres(database=migration.database, autocommit=False) as blocker:
-        # One lane waits for this key, while the others commit their shares of the second batch.
+        # One lane waits for this key. With --parallel-apply, the others commit their shares of the second batch.
         blocker.execute("INSERT INTO items VALUES (40000) ON CONFLICT DO NOTHING")
         migration.query_source("""
             WITH ids AS (INSERT INTO items SELECT generate_series(1, 70000) RETURNING id)
             INSERT INTO logs SELECT id, repeat('x', 1000) FROM ids""")
-        wait_until(lambda: migration.query_target("SELECT 1 FROM items WHERE id > 40000 LIMIT 1"), "a partial batch")
-        assert 0 < migration.get_status()["applied_changes"] < 80000
+        if is_parallel:
+            query = "SELECT 1 FROM items WHERE id > 40000 LIMIT 1"
+            wait_until(lambda: migration.query_target(query), "a partial batch")
+            assert 0 < migration.get_status()["applied_changes"] < 80000
+        else:
+            wait_until(migration.has_target_lock_waiter, "the applier's lock wait")
+            assert migration.query_target("SELECT id FROM items UNION ALL SELECT id FROM logs") == []
+            assert migration.get_status()["applied_changes"] == 0
         migration.kill_worker()
         blocker.rollback()
     migration.run_command("start")

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from harness import Cluster, wait_until
-from harness.migration import create_migration, fetch_rows
+from harness.migration import create_migration
 from harness.stock_postgres import run_stock_postgres
 
 SCHEMA = """
@@ -18,12 +18,6 @@ SECOND_TRANSACTION = """
 INSERT INTO items VALUES (-1); TRUNCATE logs, items;
 INSERT INTO items SELECT id, repeat('x', 1000) FROM generate_series(1, 80000) AS id;
 UPDATE items SET body = 'q' WHERE id % 500 = 0; DELETE FROM items WHERE id % 500 = 1; INSERT INTO items VALUES (1)"""
-LOCK_WAITERS = "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
-
-
-def has_lock_waiter(cluster: Cluster) -> bool:
-    node_count = len(cluster.get_node_names("compute"))
-    return any(fetch_rows(cluster.get_postgres_url(index), LOCK_WAITERS) for index in range(node_count))
 
 
 def test_transaction_of_several_batches_survives_kill(shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -37,7 +31,7 @@ def test_transaction_of_several_batches_survives_kill(shared_cluster: Cluster, t
             # The applier waits for this key before it can commit.
             blocker.execute("INSERT INTO items VALUES (40000) ON CONFLICT DO NOTHING")
             migration.query_source(FIRST_TRANSACTION)
-            wait_until(lambda: has_lock_waiter(shared_cluster), "the applier's lock wait")
+            wait_until(migration.has_target_lock_waiter, "the applier's lock wait")
             assert migration.query_target("SELECT count(*) FROM logs") == [(0,)]
             migration.kill_worker()
             blocker.rollback()
