@@ -1,8 +1,8 @@
 # virtual_column_resolves_to_outer_column
 
 - **Found by:** A model that tested clients.
-- **Symptom:** The query server binds the name of a virtual generated column to an outer query's column, and omits it from NATURAL JOIN and alias lists.
-- **Cause:** A descriptor has such a column as a dropped one, so it is not in the namespace.
-- **Fix:** Open. 3df16323 took a dropped column that has its own name for a virtual one, and was reverted: the catalog also keeps the name of a column that was really dropped. Such columns then took part in NATURAL JOIN and alias lists, and a new column of that name was ambiguous. The full test run showed it. The binder must read `attgenerated` and `attisdropped` from `pg_attribute`.
-- **Cost:** None yet.
+- **Symptom:** The query server bound the name of a virtual generated column to an outer query's column, and omitted it from NATURAL JOIN and alias lists.
+- **Cause:** A descriptor has such a column as a dropped one, so it was not in the namespace.
+- **Fix:** For a table with such an entry, the binder reads `attgenerated` and the current name from the stored `pg_attribute`. The column is a NULL of a type that cannot be named or compared, and the result omits it. 3df16323 took every dropped column with its own name for a virtual one, and was reverted: a descriptor also keeps the name of a column that was really dropped, and misses a later rename.
+- **Cost:** After a schema change, the first statement on a table with a dropped column scans two catalogs, as does each read of the past. **Open:** the value is not computed, so a statement that uses it is refused, including `SELECT DISTINCT *`. That needs an evaluator of PostgreSQL's node trees.
 - **Tests:** `tests/analytics/regressions/test_virtual_column_resolves_to_outer_column.py`.

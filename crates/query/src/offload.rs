@@ -106,6 +106,8 @@ pub async fn open_catalog(engine: &Engine, request: &Arc<OffloadRequest>) -> Res
         planned_tables: Some(Arc::new(request.tables.iter().map(|table| table.id).collect())),
         enum_labels: None,
         needs_enum_labels: false.into(),
+        virtual_columns: Default::default(),
+        requested_database: Default::default(),
     })
 }
 

@@ -4,20 +4,17 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use waterline_columnar::postgres_catalog::{RowSource, fetch_database, scan_catalog};
 use waterline_protocol::config::find_setting;
 use waterline_protocol::{ClusterConfig, Role};
-use waterline_types::{ErrorKind, Lsn, Result};
+use waterline_types::{ErrorKind, Result};
 
 use crate::search_path::SearchPath;
-use crate::snapshot::Snapshot;
 
 const PG_DB_ROLE_SETTING: u32 = 2964;
 const SETDATABASE: usize = 0;
 const SETROLE: usize = 4;
 const SETCONFIG: usize = 8;
-const MAX_CACHED_DATABASE_COUNT: usize = 1024;
 
 /// The parameter's name, its default, and whether the query server supports a value in lower case.
 type Parameter = (&'static str, &'static str, fn(&str) -> bool);
@@ -68,7 +65,7 @@ impl DatabaseSettings {
         Self { time_zone, search_path: Arc::default(), unsupported_setting: None }
     }
 
-    async fn fetch(rows: &dyn RowSource, config: &ClusterConfig, database: &str) -> Result<Self> {
+    pub async fn fetch(rows: &dyn RowSource, config: &ClusterConfig, database: &str) -> Result<Self> {
         let mut values = fetch_stored_values(rows, database).await?;
         let mut unsupported_setting = None;
         for (name, default, is_supported) in PARAMETERS {
@@ -119,31 +116,4 @@ async fn fetch_stored_values(rows: &dyn RowSource, database: &str) -> Result<Has
     let has_format = |value: &str| ["iso", "sql", "postgres", "german"].iter().any(|format| value.contains(format));
     values.retain(|name, value| name != "datestyle" || has_format(&value.to_ascii_lowercase()));
     Ok(values)
-}
-
-/// The settings by database, at one schema position. Every change of PostgreSQL's catalog advances that position.
-#[derive(Default)]
-pub struct SettingsCache(Mutex<(Option<Lsn>, HashMap<String, DatabaseSettings>)>);
-
-impl SettingsCache {
-    /// `snapshot` must not be a read of the past.
-    pub async fn fetch_settings(
-        &self,
-        snapshot: &Snapshot,
-        config: &ClusterConfig,
-        database: &str,
-    ) -> Result<DatabaseSettings> {
-        if let (cached_lsn, databases) = &*self.0.lock()
-            && let Some(settings) = databases.get(database).filter(|_| *cached_lsn == snapshot.schema_lsn)
-        {
-            return Ok(settings.clone());
-        }
-        let settings = DatabaseSettings::fetch(snapshot.get_row_source(), config, database).await?;
-        let mut cache = self.0.lock();
-        if cache.0 != snapshot.schema_lsn || cache.1.len() >= MAX_CACHED_DATABASE_COUNT {
-            *cache = (snapshot.schema_lsn, HashMap::new());
-        }
-        cache.1.insert(database.to_owned(), settings.clone());
-        Ok(settings)
-    }
 }

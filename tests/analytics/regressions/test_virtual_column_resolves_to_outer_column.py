@@ -7,10 +7,6 @@ import pytest
 
 from harness import Cluster
 
-XFAIL_REASON = (
-    "wrong answer: The query server ignores a virtual generated column when it resolves names, so it binds that name "
-    "to an outer query's column, and omits it from NATURAL JOIN and from alias lists."
-)
 SCHEMA = """
 CREATE TABLE orders (order_id int PRIMARY KEY, total int);
 INSERT INTO orders VALUES (1, 120), (2, 90);
@@ -41,7 +37,6 @@ def order_cluster(shared_cluster: Cluster) -> Cluster:
     return shared_cluster
 
 
-@pytest.mark.xfail(strict=False, reason=XFAIL_REASON)
 @pytest.mark.parametrize("case_name", CASES)
 def test_virtual_column_is_read_or_refused(order_cluster: Cluster, case_name: str) -> None:
     template, expected = CASES[case_name]
@@ -59,7 +54,6 @@ def test_stored_column_control(order_cluster: Cluster, case_name: str) -> None:
     assert order_cluster.query(query, "query-server") == expected
 
 
-@pytest.mark.xfail(strict=False, reason=XFAIL_REASON)
 def test_unused_virtual_column_keeps_its_position(order_cluster: Cluster) -> None:
     order_cluster.query("""
         CREATE TABLE fees (id int, former int, doubled int GENERATED ALWAYS AS (2 * id), amount int);
@@ -83,3 +77,33 @@ def test_dropped_column_takes_no_part_in_names_control(order_cluster: Cluster) -
         ("SELECT order_id FROM orders WHERE EXISTS (SELECT FROM rebates WHERE total > 100)", [(1,)]),
     ]:
         assert order_cluster.query(query, "query-server") == expected
+
+
+def test_names_follow_later_ddl(order_cluster: Cluster) -> None:
+    query = "SELECT order_id FROM orders WHERE EXISTS (SELECT FROM credits WHERE total > 100)"
+    order_cluster.query("""
+        CREATE TABLE credits (id int PRIMARY KEY, doubled int GENERATED ALWAYS AS (2 * id)) PARTITION BY HASH (id);
+        CREATE TABLE all_credits PARTITION OF credits FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+        INSERT INTO credits VALUES (1)""")
+    assert order_cluster.query(query, "query-server") == [(1,)]
+    for statement in [
+        "ALTER TABLE credits RENAME doubled TO total",
+        "TRUNCATE credits; INSERT INTO credits VALUES (1)",
+    ]:
+        order_cluster.query(statement)
+        for table in ["credits", "all_credits"]:
+            with pytest.raises(adbc_driver_manager.NotSupportedError, match='virtual generated column "total"'):
+                order_cluster.query(query.replace("credits", table), "query-server")
+    order_cluster.query("ALTER TABLE credits DROP total")
+    assert order_cluster.query(query, "query-server") == [(1,)]
+    order_cluster.query("ALTER TABLE credits ADD total int DEFAULT 7")
+    assert order_cluster.query("SELECT total FROM credits", "query-server") == [(7,)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=adbc_driver_manager.NotSupportedError,
+    reason="other: The query server refuses a statement that reads or compares a virtual generated column.",
+)
+def test_virtual_column_is_computed(order_cluster: Cluster) -> None:
+    assert order_cluster.query("SELECT sum(total) FROM virtual_lines", "query-server") == [(210,)]

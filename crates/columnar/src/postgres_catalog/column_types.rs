@@ -7,10 +7,12 @@ use std::sync::Arc;
 use waterline_protocol::analytics::Tables;
 use waterline_types::{Result, SqlType, TableDescriptor};
 
-use super::{CatalogRow, NAME_OFFSET, PG_CLASS, PG_NAMESPACE, RowSource, fetch_database, get_storage_id, scan_catalog};
+use super::{
+    CatalogRow, NAME_OFFSET, PG_ATTRIBUTE, PG_CLASS, PG_NAMESPACE, RowSource, fetch_database, get_storage_id,
+    scan_catalog,
+};
 
-// Each catalog's OID is followed by the offsets of its columns.
-const PG_ATTRIBUTE: u32 = 1249;
+// The OIDs of catalogs, and the offsets of their columns.
 const ATTTYPID: usize = 68;
 const ATTTYPMOD: usize = 76;
 const ATTCOLLATION: usize = 96;

@@ -3,6 +3,7 @@
 mod column_types;
 mod indexes;
 mod text_array;
+mod virtual_columns;
 mod visibility;
 
 use std::collections::BTreeSet;
@@ -15,6 +16,7 @@ use waterline_types::{Direction, KeyBuilder, KeyRange, Result, RowReader, SortOr
 
 pub use self::column_types::add_sql_types;
 pub use self::indexes::list_unready_indexes;
+pub use self::virtual_columns::{VirtualColumns, fetch_virtual_columns};
 pub use self::visibility::{correct_visibility, may_predate_upgrade};
 use crate::{Projection, View};
 
@@ -24,6 +26,7 @@ const FORMAT_VERSION: i64 = 1;
 pub const PG_NAMESPACE: u32 = 2615;
 pub const PG_CLASS: u32 = 1259;
 const RELFILENODE: usize = 88;
+const PG_ATTRIBUTE: u32 = 1249;
 const PG_DATABASE: u32 = 1262;
 const TEMPLATE1_OID: u32 = 1;
 const DEFAULT_DATABASE_OID: u32 = 5;

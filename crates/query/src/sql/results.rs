@@ -12,6 +12,7 @@ use waterline_scalar::{Call, MAX_DECIMAL_PRECISION, Type, convert_to_wide_decima
 
 use super::limits::{check_inlined_size, check_plan_size};
 use super::plan::{project_plan, sort_plan};
+use super::scope::VIRTUAL_COLUMN_TYPE;
 use super::syntax::expect_node;
 use super::{Binder, Result};
 use crate::batch_size::{count_batch_string_bytes, slice_batch};
@@ -122,7 +123,8 @@ impl Binder<'_> {
         format: ResultFormat,
     ) -> Result<(LogicalPlan, ResultColumns)> {
         let relation = self.bind_uncorrelated_query(expect_node!(statement, SelectStmt))?;
-        let relation = self.project_relation(relation)?;
+        let mut relation = self.project_relation(relation)?;
+        relation.columns.retain(|column| column.value.sql_type != VIRTUAL_COLUMN_TYPE);
         let expressions = relation.columns.iter().map(|column| column.value.expression.clone()).collect();
         let plan = project_plan(sort_plan(relation.plan, relation.ordering)?, expressions)?;
         let plan = std::mem::take(&mut self.shared_plans).add_to_plan(plan)?;

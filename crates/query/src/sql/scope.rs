@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use datafusion::common::{Column, JoinType};
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use pg_query::protobuf::WindowDef;
-use waterline_scalar::bail;
+use waterline_scalar::{Type, bail};
 
 use super::expression::WindowSpecification;
 use super::plan::{build_single_row, define_column, join_plans, project_plan};
@@ -13,6 +13,10 @@ use super::relation::{Aggregation, Grouping};
 use super::value::Value;
 use super::window_calls::WindowCall;
 use super::{Binder, Result};
+
+/// Storage has no values of a virtual generated column, but its name and position take part in resolving names. So it is a NULL
+/// of this type, which cannot be named or compared, and which the result omits.
+pub const VIRTUAL_COLUMN_TYPE: Type = Type::Opaque(0);
 
 #[derive(Clone)]
 pub struct NamedValue {
@@ -72,6 +76,9 @@ impl Namespace {
 pub fn find_column<'a>(columns: &'a [NamedValue], name: &str) -> Result<Option<&'a Value>> {
     let mut matches = columns.iter().filter(|column| column.name == name);
     match (matches.next(), matches.next()) {
+        (Some(column), None) if column.value.sql_type == VIRTUAL_COLUMN_TYPE => {
+            bail!(Unsupported, "the virtual generated column \"{name}\"")
+        }
         (column, None) => Ok(column.map(|column| &column.value)),
         _ => bail!(Invalid, "column reference \"{name}\" is ambiguous"),
     }

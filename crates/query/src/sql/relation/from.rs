@@ -9,7 +9,7 @@ use waterline_scalar::{Type, bail};
 use super::Relation;
 use crate::catalog::resolve_column_type;
 use crate::sql::plan::{create_column, define_column, project_plan};
-use crate::sql::scope::{NamedValue, Namespace, Range};
+use crate::sql::scope::{NamedValue, Namespace, Range, VIRTUAL_COLUMN_TYPE};
 use crate::sql::syntax::{expect_node, get_child, get_object_name, list_strings, refuse_node};
 use crate::sql::value::Value;
 use crate::sql::{Binder, Result};
@@ -103,9 +103,19 @@ impl Binder<'_> {
         let path = vec![descriptor.database.clone(), descriptor.namespace.clone(), descriptor.name.clone()];
         let mut range = Range { path, ..Range::default() };
         let mut definitions = Vec::new();
-        for (stored, scanned) in
-            descriptor.columns.iter().filter(|column| !column.is_dropped).zip(scan.schema().columns())
-        {
+        let mut scanned_columns = scan.schema().columns().into_iter();
+        for (position, stored) in descriptor.columns.iter().enumerate() {
+            if stored.is_dropped {
+                if let Some(name) = self.catalog.find_virtual_column(&descriptor, position)? {
+                    let value = Value::new(create_column(&name), VIRTUAL_COLUMN_TYPE);
+                    self.type_names.insert(VIRTUAL_COLUMN_TYPE, "a virtual generated column".into());
+                    definitions
+                        .push(define_column(&value.expression, Value::build_null(VIRTUAL_COLUMN_TYPE).expression));
+                    range.columns.push(NamedValue { name, value });
+                }
+                continue;
+            }
+            let scanned = scanned_columns.next().expect("the scan has each column that is not dropped");
             let Some(sql_type) = &stored.sql_type else {
                 bail!(
                     Unsupported,
