@@ -37,6 +37,37 @@ NESTED_STATEMENTS = [
     "DROP TABLE audit, old; DROP TYPE reference",
 ]
 
+ALL_NAMES_SCHEMA = r"""
+CREATE ROLE "a clerk"; CREATE SCHEMA archive; CREATE TABLE archive."Old, ""odd"" (rows)" (); CREATE TABLE pg_am ();
+CREATE FUNCTION add_tax(int, address[]) RETURNS int RETURN 1;
+CREATE FUNCTION round_up(int) RETURNS int RETURN 1; CREATE FUNCTION round_up(bigint) RETURNS int RETURN 1;
+CREATE OPERATOR ### (FUNCTION = round_up, RIGHTARG = int); CREATE COLLATION plain FROM "C";
+CREATE TEXT SEARCH CONFIGURATION words (COPY = simple); CREATE TEXT SEARCH DICTIONARY stems (TEMPLATE = simple);
+CREATE TYPE table_range AS RANGE (SUBTYPE = regclass); CREATE DOMAIN target AS regclass;
+CREATE TYPE visit AS (former int, target target, visited_at timestamptz, note text, days date[], targets regclass[]);
+ALTER TYPE visit DROP ATTRIBUTE former;
+CREATE TABLE audit (id int PRIMARY KEY, target regclass, targets regclass[], types regtype[], functions regproc[],
+    signature regprocedure, operator regoper, operands regoperator, ordering regcollation, configuration regconfig,
+    dictionary regdictionary, namespaces regnamespace[], roles regrole[], privileges aclitem[],
+    visit visit, visits visit[], tables table_range, table_sets table_multirange)"""
+ALL_NAMES_QUERY = r"""
+SELECT 1, 'orders', '[0:1][1:2]={{orders,NULL},{public.pg_am,0}}', '{address,address[],int4}',
+    ARRAY['add_tax', 'round_up(int)'::regprocedure::oid::text, 'now'],
+    'add_tax(int, address[])', '###', '###(NONE,int)',
+    'plain', 'words', 'stems', '{archive,public}', ARRAY['"a clerk"', 'postgres'],
+    ARRAY['"a clerk"=r*w/postgres', '=r/"a clerk"'], visit,
+    ARRAY[visit, NULL, (NULL, NULL, '', NULL, '{}')::visit],
+    '[orders,)', '{[orders,new_orders]}'
+FROM (SELECT ('archive."Old, ""odd"" (rows)"', '2024-05-06 07:08Z', 'a "b" \\ c', '{2024-05-06}', '{orders}')::visit)
+    AS visits (visit)"""
+ALL_RENAMES = """
+ALTER TABLE orders RENAME TO old; ALTER TABLE public.pg_am RENAME TO methods; ALTER SCHEMA archive RENAME TO vault;
+ALTER TYPE address RENAME TO place; ALTER FUNCTION add_tax RENAME TO add_vat;
+ALTER OPERATOR ### (NONE, int) SET SCHEMA vault;
+ALTER FUNCTION round_up(int) RENAME TO ceil_up; ALTER COLLATION plain RENAME TO bytes;
+DROP TEXT SEARCH CONFIGURATION words;
+ALTER TEXT SEARCH DICTIONARY stems RENAME TO roots; ALTER ROLE "a clerk" RENAME TO manager"""
+
 
 @pytest.fixture(scope="module")
 def stock_url() -> Iterator[str]:
@@ -80,15 +111,35 @@ def test_messages_equal_those_of_stock_postgres(shared_cluster, stock_url: str, 
     assert read_messages(shared_cluster.get_postgres_url()) == read_messages(stock_url)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="wrong answer: For rows of `waterline load`, the feed sends a `regclass` under its current name.",
-)
-def test_loaded_value_has_name_of_its_commit(shared_cluster, tmp_path: Path) -> None:
-    (tmp_path / "rows.csv").write_text("1,orders\n")
-    with shared_cluster.connect_postgres() as connection:
-        connection.execute(f"{SCHEMA}; CREATE TABLE audit (id int PRIMARY KEY, value regclass)")
-        connection.execute("SELECT pg_create_logical_replication_slot('loaded', 'pgoutput', true)")
-        shared_cluster.run_command("load", "audit", tmp_path / "rows.csv")
-        connection.execute("ALTER TABLE orders RENAME TO old")
-        assert b"orders" in read_changes(connection, "loaded", "shop")[1]
+@pytest.mark.parametrize("search_path", ["public", "''"])
+@pytest.mark.parametrize("is_loaded", [False, True])
+@pytest.mark.parametrize("drops_types", [False, True])
+def test_copied_values_have_names_of_their_commit(
+    shared_cluster, stock_url: str, tmp_path: Path, search_path: str, is_loaded: bool, drops_types: bool
+) -> None:
+    def read_messages(url: str, uses_load: bool) -> list[bytes]:
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute(f"DROP SCHEMA IF EXISTS archive, vault CASCADE; {SCHEMA}; {ALL_NAMES_SCHEMA}")
+            with connection.cursor().copy(f"COPY ({ALL_NAMES_QUERY}) TO STDOUT (FORMAT csv)") as copy:
+                rows = b"".join(copy)
+            connection.execute("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+            try:
+                if uses_load:
+                    (tmp_path / "rows.csv").write_bytes(rows)
+                    shared_cluster.run_command("load", "audit", tmp_path / "rows.csv")
+                else:
+                    with connection.cursor().copy("COPY audit FROM STDIN (FORMAT csv)") as copy:
+                        copy.write(rows)
+                connection.execute(ALL_RENAMES)
+                # The fields of a dropped type are sent under these settings.
+                connection.execute("SET timezone = UTC; SET datestyle = ISO")
+                if drops_types:
+                    connection.execute("DROP TABLE audit; DROP TYPE visit, table_range CASCADE; DROP TABLE old")
+                else:
+                    connection.execute("SET timezone = 'Asia/Tokyo'; SET datestyle = German")
+                connection.execute(f"SET search_path = {search_path}")
+                return read_changes(connection, "feed", "shop")
+            finally:
+                connection.execute("SELECT pg_drop_replication_slot('feed'); DROP ROLE IF EXISTS \"a clerk\", manager")
+
+    assert read_messages(shared_cluster.get_postgres_url(), is_loaded) == read_messages(stock_url, False)

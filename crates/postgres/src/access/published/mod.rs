@@ -7,6 +7,7 @@ pub mod description;
 mod membership;
 pub mod object_names;
 pub mod truncation;
+pub mod type_structure;
 
 use std::cell::{Cell, RefCell};
 use std::ffi::c_int;

@@ -8,25 +8,10 @@ use std::ffi::CStr;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
 use waterline_types::Value;
 
+use super::type_structure::TypeStructure;
 use crate::pg::codec::ValueCodec;
-use crate::pg::codec::text_form::{TextForm, get_innermost_type};
+use crate::pg::codec::text_form::TextForm;
 use crate::pg::ffi::{get_attributes, with_temporary_context};
-
-/// Their output functions look up names.
-const NAMING_TYPES: [Oid; 12] = [
-    pg_sys::ACLITEMOID,
-    pg_sys::REGCLASSOID,
-    pg_sys::REGCOLLATIONOID,
-    pg_sys::REGCONFIGOID,
-    pg_sys::REGDICTIONARYOID,
-    pg_sys::REGNAMESPACEOID,
-    pg_sys::REGOPERATOROID,
-    pg_sys::REGOPEROID,
-    pg_sys::REGPROCEDUREOID,
-    pg_sys::REGPROCOID,
-    pg_sys::REGROLEOID,
-    pg_sys::REGTYPEOID,
-];
 
 pub struct NamingColumn {
     position: usize,
@@ -43,21 +28,11 @@ pub struct ValueTexts<'a> {
     pub public: &'a [u8],
 }
 
-unsafe fn has_object_names(type_oid: Oid) -> bool {
-    let type_oid = get_innermost_type(type_oid);
-    match pg_sys::get_typtype(type_oid) as u8 {
-        pg_sys::TYPTYPE_MULTIRANGE => has_object_names(pg_sys::get_multirange_range(type_oid)),
-        pg_sys::TYPTYPE_COMPOSITE => get_attributes(pg_sys::lookup_rowtype_tupdesc_copy(type_oid, -1))
-            .iter()
-            .any(|attribute| !attribute.attisdropped && has_object_names(attribute.atttypid)),
-        _ => NAMING_TYPES.contains(&type_oid),
-    }
-}
-
 pub(super) unsafe fn list_naming_columns(table: Relation) -> Vec<NamingColumn> {
     let attributes = get_attributes((*table).rd_att).iter().enumerate();
-    let attributes =
-        attributes.filter(|(_, attribute)| !attribute.attisdropped && has_object_names(attribute.atttypid));
+    let attributes = attributes.filter(|(_, attribute)| {
+        !attribute.attisdropped && TypeStructure::for_type(attribute.atttypid, None).has_names()
+    });
     let columns = attributes.map(|(position, attribute)| NamingColumn {
         position,
         base_type: pg_sys::getBaseType(attribute.atttypid),
@@ -66,16 +41,26 @@ pub(super) unsafe fn list_naming_columns(table: Relation) -> Vec<NamingColumn> {
     columns.collect()
 }
 
-/// Returns the output of `datum` under `search_path` and otherwise fixed settings, in the current memory context.
-pub unsafe fn format_with_search_path<'a>(type_oid: Oid, datum: Datum, search_path: &CStr) -> &'a [u8] {
+pub unsafe fn with_search_path<T>(search_path: &CStr, operation: impl FnOnce() -> T) -> T {
     // After an error, the end of the transaction or subtransaction restores the setting.
     let nesting_level = pg_sys::NewGUCNestLevel();
     let (context, source) = (pg_sys::GucContext::PGC_USERSET, pg_sys::GucSource::PGC_S_SESSION);
     let action = pg_sys::GucAction::GUC_ACTION_SAVE;
     pg_sys::set_config_option(c"search_path".as_ptr(), search_path.as_ptr(), context, source, action, true, 0, false);
-    let text = TextForm::for_type(type_oid).format_with_names(datum);
+    let result = operation();
     pg_sys::AtEOXact_GUC(true, nesting_level);
-    text
+    result
+}
+
+/// Returns the output of `datum` under `search_path` and otherwise fixed settings, in the current memory context.
+pub unsafe fn format_with_search_path<'a>(type_oid: Oid, datum: Datum, search_path: &CStr) -> &'a [u8] {
+    with_search_path(search_path, || TextForm::for_type(type_oid).format_with_names(datum))
+}
+
+/// Appends the entry of the column at `position`. `format_text` gets each `search_path` of [`ValueTexts`].
+pub fn append_texts<T: AsRef<[u8]>>(row: &mut Vec<u8>, position: usize, format_text: impl FnMut(&'static CStr) -> T) {
+    Value::Int(position as i64).encode(row);
+    [c"", c"public"].map(format_text).iter().for_each(|text| Value::Bytes(text.as_ref()).encode(row));
 }
 
 /// Returns the row of `values`, which has every column of the table, followed by the texts of `columns`.
@@ -85,10 +70,7 @@ pub(super) unsafe fn encode_row_with_names(columns: &[NamingColumn], values: &[V
     with_temporary_context(|| {
         for column in columns {
             let Some(datum) = column.codec.decode_in_current_context(values[column.position]) else { continue };
-            Value::Int(column.position as i64).encode(&mut row);
-            for search_path in [c"", c"public"] {
-                Value::Bytes(format_with_search_path(column.base_type, datum, search_path)).encode(&mut row);
-            }
+            append_texts(&mut row, column.position, |path| format_with_search_path(column.base_type, datum, path));
         }
     });
     row

@@ -8,6 +8,7 @@
 //! | `decoder` | Reads the transactions of a slot |
 //! | `stream`, `consumer` | START_REPLICATION |
 //! | `pgoutput`, `options`, `tables`, `values` | The output plugin |
+//! | `past_names`, `nested_text` | The former names of objects in values |
 //!
 //! `access::published` records the changes.
 
@@ -16,7 +17,9 @@ mod consumer;
 mod database_slots;
 mod decoder;
 mod functions;
+mod nested_text;
 mod options;
+mod past_names;
 mod pgoutput;
 mod slots;
 mod snapshots;

@@ -13,6 +13,7 @@ use waterline_types::{KeyRange, Lsn, TableId};
 
 use super::consumer::{connect_storage, poll_consumer};
 use super::options::OutputOptions;
+use super::past_names::PastNames;
 use super::tables::OutputTable;
 use super::wire::{WalPosition, put_counted_bytes, put_string};
 use crate::pg::error::OrRaise;
@@ -259,11 +260,20 @@ impl Encoder {
     ) {
         let mut storage = connect_storage();
         block_on(storage.lease_history(output.lsn)).or_raise();
+        let mut names = PastNames::new(output.lsn);
+        let naming_columns = table.list_naming_columns(&names);
         let options = ScanOptions { reads_ahead: true, ..ScanOptions::default() };
         let mut scan = storage.open_scan(storage_id, KeyRange::ALL, Snapshot::at(output.lsn), options);
         while let Some(mut batch) = block_on(storage.next_batch(&mut scan)).or_raise() {
             while let Some(row) = batch.next_row() {
-                self.send_row(table, RowOperation::Insert, (None, Some(row.row)), output);
+                let named_row =
+                    (!naming_columns.is_empty()).then(|| table.add_names(row.row, &naming_columns, &mut names));
+                self.send_row(
+                    table,
+                    RowOperation::Insert,
+                    (None, Some(named_row.as_deref().unwrap_or(row.row))),
+                    output,
+                );
                 if !self.finish_change() {
                     return;
                 }

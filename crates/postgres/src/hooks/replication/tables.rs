@@ -10,10 +10,12 @@ use waterline_types::change::{DescriptionId, RowOperation};
 use waterline_types::{RowReader, Value};
 
 use super::options::OutputOptions;
+use super::past_names::PastNames;
 use super::values::ColumnOutput;
 use super::wire::put_string;
 use crate::access::published::description::{Operations, PublishedRelation, QualifiedName, TableDescription};
-use crate::access::published::object_names::find_texts;
+use crate::access::published::object_names::{append_texts, find_texts};
+use crate::access::published::type_structure::TypeStructure;
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::ffi::evaluate_filter;
 
@@ -124,6 +126,32 @@ impl OutputTable {
     fn read_values<'a>(&'a self, row: &'a [u8], values: &mut SmallVec<[Value<'a>; 16]>) {
         values.extend(RowReader::new(row).map(OrRaise::or_raise));
         values.extend(self.columns.iter().skip(values.len()).map(ColumnOutput::get_missing_value));
+    }
+
+    /// Returns the stored position and the structure of each column whose values name objects.
+    pub unsafe fn list_naming_columns(&self, names: &PastNames) -> Vec<(usize, TypeStructure)> {
+        let positions = self.published_positions.iter().map(|&position| usize::from(position));
+        let describe_column =
+            |position: usize| Some((position, names.describe_type(self.columns[position].get_output_type()?)));
+        positions.filter_map(describe_column).filter(|(_, structure)| structure.has_names()).collect()
+    }
+
+    /// Returns `row` with the texts that its writer would have recorded for `naming_columns`.
+    pub unsafe fn add_names(
+        &self,
+        row: &[u8],
+        naming_columns: &[(usize, TypeStructure)],
+        names: &mut PastNames,
+    ) -> Vec<u8> {
+        let (mut values, mut named_row) = (SmallVec::new(), Vec::new());
+        self.read_values(row, &mut values);
+        values.iter().for_each(|value| value.encode(&mut named_row));
+        for &(position, ref structure) in naming_columns {
+            if let Some(text) = self.columns[position].format_stored_text(values[position]) {
+                append_texts(&mut named_row, position, |path| names.format_value(structure, &text, path));
+            }
+        }
+        named_row
     }
 
     pub unsafe fn put_tuple(&self, message: &mut Vec<u8>, row: &[u8]) {

@@ -1,12 +1,16 @@
 //! Converts stored values to the columns of pgoutput's tuples.
 
+use std::borrow::Cow;
+
 use bytes::{BufMut, Bytes};
 use pgrx::pg_sys::{self, Datum, Oid};
 use waterline_types::{RowReader, Value};
 
+use super::nested_text::replace_values;
 use super::wire::{convert_text, put_counted_bytes};
 use crate::access::published::description::StoredColumn;
 use crate::access::published::object_names::{ValueTexts, format_with_search_path};
+use crate::access::published::type_structure::TypeStructure;
 use crate::pg::codec::ValueCodec;
 use crate::pg::codec::text_form::TextForm;
 use crate::pg::error::OrRaise;
@@ -56,19 +60,34 @@ fn get_value_bytes(value: Value<'_>) -> &[u8] {
     }
 }
 
+/// A zero byte separates the text from an exceptional value's image.
+fn get_stored_text(value: Value<'_>) -> &[u8] {
+    get_value_bytes(value).split(|&byte| byte == 0).next().unwrap_or_default()
+}
+
+/// Formats the parts of `recorded_text` that are no names under the reader's settings.
+unsafe fn apply_reader_settings(type_oid: Oid, recorded_text: &[u8]) -> Vec<u8> {
+    replace_values(recorded_text, &TypeStructure::for_type(type_oid, None), &mut |part, text| {
+        let &TypeStructure::Plain(part_type) = part else { return text.to_vec() };
+        let text_form = TextForm::for_type(part_type);
+        text_form.parse_if_unchanged(text).map_or(text, |datum| text_form.format_output(datum)).to_vec()
+    })
+}
+
 /// Returns one of `texts` if DDL has since changed the output of `datum`, which is `None` if its type has changed.
 #[inline]
 unsafe fn select_recorded_text<'a>(
     type_oid: Oid,
     datum: Option<Datum>,
     texts: Option<ValueTexts<'a>>,
-) -> Option<&'a [u8]> {
+) -> Option<Cow<'a, [u8]>> {
     let texts = texts
         .filter(|texts| datum.is_none_or(|datum| format_with_search_path(type_oid, datum, c"") != texts.qualified))?;
     // The path of the role `waterline` begins with the extension's own schema.
     let mut schemas = iter_oids(pg_sys::fetch_search_path(false)).map(|oid| to_string(pg_sys::get_namespace_name(oid)));
     let is_public_first = schemas.find(|name| name != "waterline").is_some_and(|name| name == "public");
-    Some(if is_public_first { texts.public } else { texts.qualified })
+    let text = if is_public_first { texts.public } else { texts.qualified };
+    Some(if datum.is_some() { apply_reader_settings(type_oid, text).into() } else { text.into() })
 }
 
 impl ColumnOutput {
@@ -92,18 +111,39 @@ impl ColumnOutput {
         self.codec.as_ref().expect("the type is built in").decode_in_current_context(value)
     }
 
+    /// Returns the type if its output function is used.
+    pub fn get_output_type(&self) -> Option<Oid> {
+        match self.format {
+            Format::UserDefined(type_oid) | Format::Text(type_oid, _) => Some(type_oid),
+            Format::StoredText | Format::Binary(_) => None,
+        }
+    }
+
+    /// Returns the canonical text of `value`, which has OIDs instead of names, or `None` for a null.
+    pub unsafe fn format_stored_text(&self, value: Value<'_>) -> Option<Vec<u8>> {
+        match (&self.format, value) {
+            (_, Value::Null) => None,
+            (Format::Text(oid, _), _) => {
+                Some(TextForm::for_type(*oid).with_text(self.decode_value(value)?, <[u8]>::to_vec))
+            }
+            _ => Some(get_stored_text(value).to_vec()),
+        }
+    }
+
     /// `texts` are those that the writer has recorded, if the value names objects.
     #[inline]
     pub unsafe fn put_value(&self, message: &mut Vec<u8>, value: Value<'_>, texts: Option<ValueTexts<'_>>) {
         let decode_value = || self.decode_value(value).expect("the value is not null");
+        let recorded_text;
         let (kind, bytes) = match (&self.format, value) {
             (_, Value::Null) => return message.put_u8(b'n'),
             (Format::UserDefined(type_oid), _) => {
-                // A zero byte separates the text from an exceptional value's image.
-                let text = get_value_bytes(value).split(|&byte| byte == 0).next().unwrap_or_default();
+                let text = get_stored_text(value);
                 let datum = find_cached_row(pg_sys::SysCacheIdentifier::TYPEOID, *type_oid)
                     .and_then(|_| TextForm::for_type(*type_oid).parse_if_unchanged(text));
-                let output = select_recorded_text(*type_oid, datum, texts)
+                recorded_text = select_recorded_text(*type_oid, datum, texts);
+                let output = recorded_text
+                    .as_deref()
                     .or_else(|| datum.map(|datum| TextForm::for_type(*type_oid).format_output(datum)));
                 (b't', convert_text(output.unwrap_or(text)))
             }
@@ -112,7 +152,8 @@ impl ColumnOutput {
                 let datum = decode_value();
                 let format_output =
                     || std::ffi::CStr::from_ptr(pg_sys::OutputFunctionCall(*function, datum)).to_bytes();
-                (b't', convert_text(select_recorded_text(*type_oid, Some(datum), texts).unwrap_or_else(format_output)))
+                recorded_text = select_recorded_text(*type_oid, Some(datum), texts);
+                (b't', convert_text(recorded_text.as_deref().unwrap_or_else(format_output)))
             }
             (Format::Binary(function), _) => {
                 (b'b', get_varlena_bytes(pg_sys::SendFunctionCall(*function, decode_value()).into()))

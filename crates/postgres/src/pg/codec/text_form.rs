@@ -191,8 +191,8 @@ impl TextForm {
         self.format_output(datum)
     }
 
-    /// The canonical settings must be installed. An input function that can fail softly also sends no notices.
-    unsafe fn try_parse(self, text: &[u8]) -> Option<Datum> {
+    /// For a stored text, the canonical settings must be installed. An input function that can fail softly also sends no notices.
+    pub unsafe fn try_parse(self, text: &[u8]) -> Option<Datum> {
         let (mut function, mut datum) = (pg_sys::FmgrInfo::default(), Datum::null());
         let mut errors = pg_sys::ErrorSaveContext { type_: pg_sys::NodeTag::T_ErrorSaveContext, ..Default::default() };
         pg_sys::fmgr_info(self.input_function, &mut function);

@@ -28,7 +28,8 @@ pub struct PastCatalog(pub Lsn);
 impl PastCatalog {
     /// Returns the rows of `catalog` that describe `object`, or all of them. Built-in objects have none.
     pub unsafe fn list_rows(self, catalog: u32, object: Option<Oid>) -> Vec<pg_sys::HeapTuple> {
-        let oids = [pg_sys::MyDatabaseId, catalog.into()].into_iter().chain(object);
+        let database = if pg_sys::IsSharedRelation(catalog.into()) { Oid::INVALID } else { pg_sys::MyDatabaseId };
+        let oids = [database, catalog.into()].into_iter().chain(object);
         let prefix = store::encode_key(&oids.map(|oid| oid.to_u32().into()).collect::<Vec<_>>());
         if CACHE.borrow().0 != self.0 {
             CACHE.replace((self.0, BTreeMap::new()));
