@@ -35,6 +35,7 @@ mod field {
     pub const BACKEND_TRANSACTION: usize = 3;
     pub const DATABASE: usize = 4;
     pub const LOCK_COUNT: usize = 5;
+    pub const WRITING_BLOCK_NUMBER: usize = 6;
 }
 
 const ATTACHED_FLAG: u64 = 1;
@@ -191,6 +192,15 @@ impl<'a> BlockSlot<'a> {
 
     pub fn is_awaited(self) -> bool {
         self.fields[field::AWAITED_BLOCK_NUMBER].load(SeqCst) > self.fields[field::BLOCK_NUMBER].load(SeqCst)
+    }
+
+    /// Records that the current block has written rows.
+    pub fn mark_writes(self) {
+        self.fields[field::WRITING_BLOCK_NUMBER].store(self.fields[field::BLOCK_NUMBER].load(SeqCst) + 1, SeqCst);
+    }
+
+    pub fn has_writes(self) -> bool {
+        self.fields[field::WRITING_BLOCK_NUMBER].load(SeqCst) > self.fields[field::BLOCK_NUMBER].load(SeqCst)
     }
 
     pub fn get_database_oid(self) -> u32 {

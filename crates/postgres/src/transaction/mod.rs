@@ -21,6 +21,7 @@ pub mod suspension;
 pub mod table_counts;
 pub mod temporary_tables;
 pub mod waits;
+pub mod write_marks;
 
 use std::cell::{Cell, RefCell};
 use std::ffi::c_void;

@@ -66,9 +66,10 @@ fn get_catalog_version() -> u64 {
     shared::get_state().schema_lsn.load(Ordering::Acquire) + INVALIDATION_COUNT.get() + executor::get_catalog_version()
 }
 
-/// Returns `None` if no publication includes `table`.
+/// Must precede each write of a row. Returns `None` if no publication includes `table`.
 #[inline]
 pub unsafe fn get_published_table(table: Relation, layout: &TableLayout) -> Option<Rc<PublishedTable>> {
+    transaction::write_marks::mark_own_transaction();
     if layout.publications.catalog_version.get() != get_catalog_version() {
         refresh_cache(table, &layout.publications);
     }

@@ -24,6 +24,7 @@ use crate::ddl::publish::local_objects::is_local_object;
 use crate::pg::local::BackendLocal;
 use crate::transaction::block_locks::{self, OpenBlock, PROXY_PID};
 use crate::transaction::catalog::{FIRST_USER_OID, NAMESPACE};
+use crate::transaction::write_marks;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HeldLock {
@@ -120,9 +121,14 @@ impl HeldLock {
         Self { is_barrier: true, ..Self::for_relation(table, pg_sys::AccessExclusiveLock) }
     }
 
-    /// Returns a lock that waits for the current writers of every table of this database, and blocks nobody.
+    /// Returns a lock that waits for the current writers of every table of this database, and blocks nobody. It skips a holder
+    /// of ROW EXCLUSIVE that has written no row.
     pub unsafe fn for_database_barrier() -> Self {
         Self::for_barrier(pg_sys::Oid::INVALID).with_mode(pg_sys::ShareLock)
+    }
+
+    fn is_database_barrier(self) -> bool {
+        self.is_barrier && self.get_relation_oid() == Some(pg_sys::Oid::INVALID.into())
     }
 
     pub fn with_mode(self, mode: u32) -> Self {
@@ -162,7 +168,7 @@ impl HeldLock {
 
     /// Returns the tags whose holders a barrier waits for. Only this node knows its transactions' uncommitted relations.
     unsafe fn list_barrier_tags(self) -> Vec<pg_sys::LOCKTAG> {
-        if self.get_relation_oid() != Some(pg_sys::Oid::INVALID.into()) {
+        if !self.is_database_barrier() {
             return vec![self.to_tag()];
         }
         let tags = list_lock_instances().into_iter().map(|instance| instance.locktag);
@@ -176,10 +182,15 @@ impl HeldLock {
     /// A repeated call waits for the same transactions, so newer ones cannot starve it.
     unsafe fn wait_for_holders(self) {
         let list_holders = |tag: pg_sys::LOCKTAG| {
-            let mut holder_count = 0;
-            let array = pg_sys::GetLockConflicts(&tag, self.mode as i32, &mut holder_count);
-            let holders = std::slice::from_raw_parts(array, holder_count as usize).to_vec();
-            pg_sys::pfree(array.cast());
+            let mut holders = list_conflicting_transactions(&tag, self.mode);
+            if self.is_database_barrier() {
+                // The session of another node's DDL holds its locks until this node has applied it.
+                let ddl_holders = list_conflicting_transactions(&tag, pg_sys::ShareUpdateExclusiveLock);
+                holders.retain(|&holder| {
+                    write_marks::has_mark(holder)
+                        || ddl_holders.iter().any(|other| other.procNumber == holder.procNumber)
+                });
+            }
             holders
         };
         let holders = BARRIER_HOLDERS.borrow().get(&self).cloned();
@@ -193,7 +204,9 @@ impl HeldLock {
     pub unsafe fn wait_for_detached_blocks(self) {
         if self.is_barrier {
             let list_tag_blocks = |tag| block_locks::list_conflicting_blocks(&tag, self.mode as i32);
-            let list_blocks = || self.list_barrier_tags().into_iter().flat_map(list_tag_blocks).collect();
+            let is_awaited = |block: &OpenBlock| !self.is_database_barrier() || block.slot.has_writes();
+            let list_blocks =
+                || self.list_barrier_tags().into_iter().flat_map(list_tag_blocks).filter(is_awaited).collect();
             let blocks = BARRIER_BLOCKS.borrow_mut().entry(self).or_insert_with(list_blocks).clone();
             blocks.into_iter().for_each(|block| block.wait_for_end());
         }
@@ -223,6 +236,14 @@ impl HeldLock {
             None => self.fields.1 != NAMESPACE || !pg_sys::isAnyTempNamespace(oid.into()),
         }
     }
+}
+
+unsafe fn list_conflicting_transactions(tag: &pg_sys::LOCKTAG, mode: u32) -> Vec<pg_sys::VirtualTransactionId> {
+    let mut holder_count = 0;
+    let array = pg_sys::GetLockConflicts(tag, mode as i32, &mut holder_count);
+    let holders = std::slice::from_raw_parts(array, holder_count as usize).to_vec();
+    pg_sys::pfree(array.cast());
+    holders
 }
 
 unsafe fn list_dml_locks() -> Vec<HeldLock> {

@@ -31,6 +31,8 @@ pub const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The log leader invalidates a slot shortly after the truncation of its records.
 const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// On an earlier node, the database's barrier waits for nothing.
+const DATABASE_BARRIER_VERSION: u32 = 5;
 
 /// The session's temporary slots, while no command uses them.
 static TEMPORARY_SLOTS: BackendLocal<RefCell<BTreeMap<String, OwnedSlot>>> =
@@ -68,11 +70,13 @@ fn check_name(name: &str) {
 /// Waits for the open transactions that have written or altered a table of this database, on all nodes, without blocking
 /// others. A table that is published at their commit may have been unpublished or uncommitted when they wrote it.
 unsafe fn wait_for_writers() {
-    progress::wait_for_schema(store::run_separately(|storage| block_on(storage.fetch_read_position())).schema_lsn);
-    // On a node that supports only cluster version 4, the database's barrier waits for nothing.
-    let build_barrier = |oid: u32| HeldLock::for_barrier(oid.into()).with_mode(pg_sys::ShareLock);
-    let table_barriers = list_published_tables().into_iter().map(build_barrier);
-    let barriers = Vec::from_iter([HeldLock::for_database_barrier()].into_iter().chain(table_barriers));
+    let control = store::run_separately(store::fetch_current_control_state);
+    progress::wait_for_schema(control.schema_lsn);
+    let mut barriers = vec![HeldLock::for_database_barrier()];
+    if control.version.0 < DATABASE_BARRIER_VERSION {
+        let build_barrier = |oid: u32| HeldLock::for_barrier(oid.into()).with_mode(pg_sys::ShareLock);
+        barriers.extend(list_published_tables().into_iter().map(build_barrier));
+    }
     barriers.iter().for_each(|barrier| barrier.acquire());
     transaction::wait_for_deferred_commits();
     if peers::acquire_locks(&barriers) && peers::has_skipped_node() {

@@ -28,7 +28,7 @@ pub use self::waits::{OpenBlock, iter_detached_blocks, list_conflicting_blocks, 
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::FIRST_USER_OID;
-use crate::transaction::lock_releases;
+use crate::transaction::{lock_releases, write_marks};
 
 /// The modes of DML, which are those of PostgreSQL's fast-path locks.
 const WEAK_MODES: RangeInclusive<u32> = pg_sys::AccessShareLock..=pg_sys::RowExclusiveLock;
@@ -163,6 +163,9 @@ pub unsafe fn try_hand_over(slot_index: u32, session_number: i32, is_allowed: im
     let Some(mut locks) = locks else { return false };
     if ATTACHED_SLOT.get().is_none() && !try_attach(slot, session_number) {
         return false;
+    }
+    if write_marks::has_mark(waits::get_own_transaction()) {
+        slot.mark_writes();
     }
     let listed_count = slot.get_lock_count();
     locks.retain(|lock| slot.iter_locks().all(|listed_lock| listed_lock != *lock));

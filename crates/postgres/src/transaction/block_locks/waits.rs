@@ -17,6 +17,10 @@ pub(super) unsafe fn encode_own_transaction() -> u64 {
     (pg_sys::MyProcNumber as u64) << u32::BITS | u64::from((*pg_sys::MyProc).vxid.lxid)
 }
 
+pub(super) unsafe fn get_own_transaction() -> VirtualTransactionId {
+    decode_transaction(encode_own_transaction())
+}
+
 fn decode_transaction(word: u64) -> VirtualTransactionId {
     VirtualTransactionId { procNumber: (word >> u32::BITS) as i32, localTransactionId: word as u32 }
 }

@@ -14,7 +14,8 @@ use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::freshness::{CatalogLeaseState, TransactionStart};
 use crate::transaction::catalog::object_ids::ObjectIdLease;
 
-/// All zeros is the initial state. One `TransactionStart` for each backend follows it, and then as many `PeerTransaction`s.
+/// All zeros is the initial state. One `TransactionStart` for each backend follows it, and then as many `PeerTransaction`s
+/// and write marks.
 pub struct SharedState {
     /// The number of history entries that the local catalog includes.
     pub applied_version: AtomicU64,
@@ -77,7 +78,8 @@ pub unsafe fn install_hooks() {
 
 unsafe fn get_byte_count() -> usize {
     size_of::<SharedState>()
-        + pg_sys::MaxBackends as usize * (size_of::<TransactionStart>() + size_of::<PeerTransaction>())
+        + pg_sys::MaxBackends as usize
+            * (size_of::<TransactionStart>() + size_of::<PeerTransaction>() + size_of::<AtomicU32>())
 }
 
 #[pg_guard]
@@ -169,4 +171,12 @@ pub unsafe fn get_setting(name: &CStr) -> String {
 pub unsafe fn request_rebuild(reason: &str) {
     pgrx::log!("rebuilding the catalog of this compute node: {reason}");
     libc::kill(pg_sys::PostmasterPid, libc::SIGQUIT);
+}
+
+/// The local id of each backend's last transaction that has written rows, indexed by process number.
+#[inline]
+pub fn get_write_marks() -> &'static [AtomicU32] {
+    let peers = get_peer_transactions();
+    // SAFETY: as in `get_transaction_starts`.
+    unsafe { std::slice::from_raw_parts(peers.as_ptr_range().end.cast(), peers.len()) }
 }
