@@ -1,11 +1,14 @@
 """A slot's exported snapshot must show the catalog of the slot's position, or fail."""
 
+import itertools
 import subprocess
 
 import psycopg
 import pytest
 
-from harness import POSTGRES_BIN_DIRECTORY, Cluster
+from harness import POSTGRES_BIN_DIRECTORY, Cluster, wait_until
+from harness.change_feed import Connection
+from harness.migration import fetch_rows
 
 SCHEMA = """
 DROP SCHEMA public CASCADE; CREATE SCHEMA public;
@@ -16,6 +19,8 @@ LATER_CHANGES = {
     "dropped_table": "DROP TABLE refunds",
     "dropped_column": "ALTER TABLE orders DROP region",
 }
+HOLDERS_QUERY = "SELECT 1 FROM pg_stat_activity WHERE usename = 'pg_waterline_peer' AND state = 'idle in transaction'"
+SLOT_NUMBERS = itertools.count()
 
 
 def dump_database(url: str, *options: str) -> list[str] | None:
@@ -25,7 +30,19 @@ def dump_database(url: str, *options: str) -> list[str] | None:
     return lines if result.returncode == 0 else None
 
 
-def check_dump_at_slot(url: str, later_sql: str) -> bool:
+def create_held_slot(sender: Connection, reader_url: str) -> str:
+    """Returns the name of a new slot's snapshot. A node that stalls during the creation does not hold it."""
+
+    def try_create_slot() -> str | None:
+        slot_name = f"first_copy_{next(SLOT_NUMBERS)}"
+        command = f"CREATE_REPLICATION_SLOT {slot_name} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"
+        snapshot_name = str(sender.execute(command.encode()).fetchall()[0][2])
+        return snapshot_name if fetch_rows(reader_url, f"{HOLDERS_QUERY} AND query LIKE '%{snapshot_name}%'") else None
+
+    return wait_until(try_create_slot, "a slot whose snapshot the reader's node holds")
+
+
+def check_dump_at_slot(url: str, later_sql: str, reader_url: str | None = None) -> bool:
     """Returns whether the dump succeeded."""
     with (
         psycopg.connect(url, autocommit=True) as writer,
@@ -34,11 +51,9 @@ def check_dump_at_slot(url: str, later_sql: str) -> bool:
         writer.execute(SCHEMA)
         expected_dump = dump_database(url)
         assert expected_dump
-        slot_name = f"first_copy_{sender.info.backend_pid}"
-        command = f"CREATE_REPLICATION_SLOT {slot_name} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')"
-        snapshot_name = sender.execute(command.encode()).fetchall()[0][2]
+        snapshot_name = create_held_slot(sender, reader_url or url)
         writer.execute(later_sql.encode())
-        dump = dump_database(url, f"--snapshot={snapshot_name}")
+        dump = dump_database(reader_url or url, f"--snapshot={snapshot_name}")
         assert dump is None or dump == expected_dump
         return dump is not None
 
@@ -48,12 +63,24 @@ def test_dump_has_schema_of_slot_position(shared_cluster: Cluster, change_name: 
     check_dump_at_slot(shared_cluster.get_postgres_url(), LATER_CHANGES[change_name])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="other: After DDL, catalog queries and `pg_dump` under a slot's snapshot fail with 40001.",
+@pytest.mark.parametrize("reader_index", [0, 1])
+@pytest.mark.parametrize(
+    "later_sql", [LATER_CHANGES["not_null"], "CREATE TABLE notes AS SELECT 1; CREATE INDEX ON orders (region)"]
 )
-def test_dump_succeeds_after_ddl(shared_cluster: Cluster) -> None:
-    assert check_dump_at_slot(shared_cluster.get_postgres_url(), LATER_CHANGES["not_null"])
+def test_dump_succeeds_after_ddl(shared_cluster: Cluster, reader_index: int, later_sql: str) -> None:
+    assert check_dump_at_slot(
+        shared_cluster.get_postgres_url(), later_sql, shared_cluster.get_postgres_url(reader_index)
+    )
+
+
+def test_next_statement_releases_snapshot(shared_cluster: Cluster) -> None:
+    url = shared_cluster.get_postgres_url()
+    with shared_cluster.connect_postgres(replication="database") as sender:
+        sender.execute(SCHEMA)
+        create_held_slot(sender, url)
+        sender.execute("SET lock_timeout = '60s'")
+        sender.execute("CREATE INDEX CONCURRENTLY ON orders (region)")
+        wait_until(lambda: not fetch_rows(url, HOLDERS_QUERY), "the end of the snapshot's session")
 
 
 @pytest.mark.parametrize("later_sql", ["UPDATE orders SET region = 'EU'", "ANALYZE orders", "CREATE TEMP TABLE t ()"])
@@ -61,10 +88,12 @@ def test_dump_succeeds_without_ddl(shared_cluster: Cluster, later_sql: str) -> N
     assert check_dump_at_slot(shared_cluster.get_postgres_url(), later_sql)
 
 
-def test_rows_stay_readable_after_ddl(shared_cluster: Cluster) -> None:
+def test_rows_stay_readable_after_release_and_ddl(shared_cluster: Cluster) -> None:
     with shared_cluster.connect_postgres() as reader, shared_cluster.connect_postgres(replication="database") as sender:
         reader.execute(SCHEMA)
         snapshot_name = sender.execute("CREATE_REPLICATION_SLOT rows_only TEMPORARY LOGICAL pgoutput").fetchall()[0][2]
+        sender.execute("IDENTIFY_SYSTEM")
+        wait_until(lambda: not reader.execute(HOLDERS_QUERY).rowcount, "the end of the snapshot's session")
         reader.execute("DELETE FROM orders; DROP TABLE refunds")
         reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot_name}'")
         assert reader.execute("TABLE orders").fetchall() == [(1, None), (2, "EU")]

@@ -397,6 +397,19 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
     true
 }
 
+/// Runs `script` in a new session on this node and on each one that has answered the current transaction. Returns the sessions
+/// in which it has succeeded.
+pub unsafe fn open_sessions(script: &str) -> Vec<PeerConnection> {
+    let mut nodes = vec![nodes::describe_own_node()];
+    nodes.extend(PEERS.borrow().active.iter().flatten().map(|peer| peer.node.clone()));
+    let open_session = |node: &Node| {
+        let mut connection = connect(node)?;
+        connection.send_query(script)?;
+        connection.finish_query(Instant::now() + RESPONSE_TIMEOUT).map(|()| connection)
+    };
+    nodes.iter().filter_map(|node| open_session(node).ok()).collect()
+}
+
 /// Returns once each of `locks` has been free on the node `node_name`.
 pub unsafe fn wait_for_locks(node_name: &str, locks: Vec<HeldLock>) {
     try_locking_request(&PeerRequest::WaitForLocks { locks }, settings::get_lock_timeout(), Some(node_name))

@@ -28,6 +28,10 @@ pub unsafe fn get_own_name() -> String {
     format_process_name(&get_setting(c"waterline.node_name"), &get_setting(c"waterline.node_address"))
 }
 
+pub unsafe fn describe_own_node() -> Node {
+    Node { name: get_own_name(), address: get_setting(c"waterline.node_address") }
+}
+
 pub unsafe fn get_cluster_id() -> Result<ClusterId> {
     let cached_id = &get_state().cluster_id;
     if cached_id.load(Ordering::Relaxed) == 0 {
@@ -70,7 +74,7 @@ fn write_node(storage: &mut Storage, name: &str, node: Option<&Node>) -> Result<
 pub unsafe fn register_node() -> Result<()> {
     // Spares the first peer session a request to the log.
     get_cluster_id()?;
-    let node = Node { name: get_own_name(), address: get_setting(c"waterline.node_address") };
+    let node = describe_own_node();
     try_run_separately(|storage| {
         let lsn = block_on(storage.fetch_read_position())?.lsn;
         if store::get_value(storage, NODES, &get_node_key(&node.name), lsn)?.as_ref() != Some(&node) {

@@ -21,6 +21,7 @@ use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::to_string;
 use crate::transaction::snapshot;
 
+pub const SNAPSHOT_DIRECTORY: &str = "pg_snapshots";
 const POSITION_SEPARATOR: &str = "@";
 const POSITION_LABEL: &str = "\nwaterline_lsn:";
 
@@ -47,7 +48,12 @@ unsafe extern "C-unwind" fn export_snapshot(call: pg_sys::FunctionCallInfo) -> D
 }
 
 fn get_snapshot_path(identifier: &str) -> PathBuf {
-    Path::new("pg_snapshots").join(identifier)
+    Path::new(SNAPSHOT_DIRECTORY).join(identifier)
+}
+
+/// `text` is the content of a snapshot's file.
+pub fn has_position(text: &str, position: impl std::fmt::Display) -> bool {
+    text.ends_with(&format!("{POSITION_LABEL}{position}"))
 }
 
 pub unsafe fn is_import(statement: &pg_sys::VariableSetStmt) -> bool {
@@ -60,15 +66,17 @@ pub unsafe fn run_import(plan: *mut pg_sys::PlannedStmt, run_statement: impl FnO
     let mut arguments = iter_pointers::<pg_sys::A_Const>((*(*copy).utilityStmt.cast::<pg_sys::VariableSetStmt>()).args);
     let argument = &mut (*arguments.next().expect("an import names its snapshot")).val.sval;
     let identifier = to_string(argument.sval);
-    if let Some(lsn) = crate::hooks::replication::find_slot_snapshot(&identifier) {
-        return lsn;
-    }
+    let identifier = match crate::hooks::replication::find_slot_snapshot(&identifier) {
+        Some((lsn, None)) => return lsn,
+        Some((lsn, Some(local_identifier))) => format!("{local_identifier}{POSITION_SEPARATOR}{lsn}"),
+        None => identifier,
+    };
     let (local_identifier, position) = identifier.split_once(POSITION_SEPARATOR).unwrap_or((&identifier, ""));
     argument.sval = pg_sys::pstrdup(CString::new(local_identifier).expect("it is part of a C string").as_ptr());
     // This also refuses a local identifier that is not a plain file name.
     run_statement(copy);
-    let is_exported = fs::read_to_string(get_snapshot_path(local_identifier))
-        .is_ok_and(|text| text.ends_with(&format!("{POSITION_LABEL}{position}")));
+    let is_exported =
+        fs::read_to_string(get_snapshot_path(local_identifier)).is_ok_and(|text| has_position(&text, position));
     match position.parse() {
         Ok(lsn) if is_exported => Lsn(lsn),
         _ => Report::new("42704", format!("snapshot \"{identifier}\" does not exist")).raise(),

@@ -8,6 +8,7 @@ use waterline_ipc::block_on;
 use waterline_ipc::sessions::REPLICATION_COMMAND_PARAMETER;
 
 use super::functions::fetch_last_commit_position;
+use super::held_snapshots::hold_snapshot;
 use super::options::{OutputOptions, list_options, parse_boolean, raise_unknown_option};
 use super::slots::{OwnedSlot, PLUGIN_NAME, check_privilege, refuse_two_phase, run_uncancelable};
 use super::snapshots::{self, require_new_snapshot_transaction};
@@ -118,7 +119,10 @@ unsafe fn create_slot(command: &pg_sys::CreateReplicationSlotCmd) {
         SNAPSHOT_LEASE.replace(Some(storage));
         snapshots::format_snapshot_name(lsn)
     });
-    run_uncancelable(|| slot.release_slot());
+    run_uncancelable(|| {
+        snapshot_name.iter().for_each(|name| hold_snapshot(name));
+        slot.release_slot();
+    });
     send_row(&[
         ("slot_name", TEXTOID, Some(name)),
         ("consistent_point", TEXTOID, Some(WalPosition::for_record_end(lsn).to_string())),

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `commands`, `functions` | The commands of a replication connection, and the SQL functions |
 //! | `slots`, `database_slots` | Slots, which are in the control state |
-//! | `snapshots` | The snapshot of a new slot |
+//! | `snapshots`, `held_snapshots` | The snapshot of a new slot |
 //! | `decoder` | Reads the transactions of a slot |
 //! | `stream`, `consumer` | START_REPLICATION |
 //! | `pgoutput`, `options`, `tables`, `values` | The output plugin |
@@ -17,6 +17,7 @@ mod consumer;
 mod database_slots;
 mod decoder;
 mod functions;
+mod held_snapshots;
 mod nested_text;
 mod options;
 mod past_names;
@@ -80,6 +81,8 @@ unsafe extern "C-unwind" fn process_utility(
     let (statement, hook) = ((*plan).utilityStmt, NEXT_UTILITY_HOOK.get().expect("the executor has a utility hook"));
     let run_statement =
         || call_guarded!(hook(plan, text, is_read_only, context, parameters, environment, destination, completion));
+    // Any statement ends an export in PostgreSQL. This one could otherwise wait for the snapshot's sessions.
+    held_snapshots::release_snapshot();
     match (*statement).type_ {
         NodeTag::T_VariableSetStmt if commands::is_command(&*statement.cast(), context) => {
             commands::run_command(&*statement.cast())

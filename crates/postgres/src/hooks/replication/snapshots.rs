@@ -1,7 +1,7 @@
 //! The snapshot of a new slot. It is only a log position, so any node can import it.
 //!
-//! A node has only its current catalog rows. If DDL has followed the position, a query of them fails, because it would describe
-//! the old rows by the new schema.
+//! If DDL has followed the position, the importer needs the catalog rows that `held_snapshots` keeps. Without them, a query of
+//! the catalog fails, because it would describe the old rows by the new schema.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -11,6 +11,7 @@ use waterline_ipc::block_on;
 use waterline_transaction::ReadPosition;
 use waterline_types::{Error, Lsn, Result};
 
+use super::held_snapshots::find_held_snapshot;
 use crate::ddl::statistics::are_statistics;
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::ffi::{call_guarded, iter_pointers};
@@ -69,8 +70,9 @@ pub unsafe fn format_snapshot_name(lsn: Lsn) -> String {
     }
 }
 
-/// Returns the position of the snapshot `identifier` and takes the local one, or returns `None` if it is not a slot's.
-pub unsafe fn find_slot_snapshot(identifier: &str) -> Option<Lsn> {
+/// Returns the position of the snapshot `identifier`, or `None` if it is not a slot's. Also returns the local snapshot that the
+/// caller must import, unless it has taken one.
+pub unsafe fn find_slot_snapshot(identifier: &str) -> Option<(Lsn, Option<String>)> {
     let suffix = identifier.strip_prefix(SNAPSHOT_PREFIX)?;
     let (position, signature) = suffix.split_once('-').unwrap_or((suffix, ""));
     let lsn = Lsn(position.parse().ok()?);
@@ -88,8 +90,14 @@ pub unsafe fn find_slot_snapshot(identifier: &str) -> Option<Lsn> {
         Report::new("42704", format!("snapshot \"{identifier}\" does not exist")).raise();
     }
     progress::wait_for_schema(control.schema_lsn);
-    take_local_snapshot(lsn);
-    Some(lsn)
+    // PostgreSQL refuses the import of a REPEATABLE READ snapshot into a SERIALIZABLE transaction.
+    let needs_held_snapshot = pg_sys::XactIsoLevel != pg_sys::XACT_SERIALIZABLE as i32
+        && store::run_separately(|storage| has_later_ddl(storage, lsn));
+    let local_identifier = needs_held_snapshot.then(|| find_held_snapshot(lsn)).flatten();
+    if local_identifier.is_none() {
+        take_local_snapshot(lsn);
+    }
+    Some((lsn, local_identifier))
 }
 
 /// Takes PostgreSQL's snapshot for a transaction that reads at `lsn`. The local catalog must include that position.
@@ -134,7 +142,7 @@ unsafe extern "C-unwind" fn check_catalog_reads(
     };
     if MISALIGNED_TRANSACTION.get() == Some((*pg_sys::MyProc).vxid.lxid) && iter_pointers(range_table).any(is_catalog) {
         Report::new("40001", "could not read the catalog due to a schema change after the replication slot's snapshot")
-            .with_hint("Create another slot, and read the schema before any DDL commits.")
+            .with_hint("Create another slot, and keep its replication connection open and idle until the import.")
             .raise();
     }
     NEXT_PERMISSION_HOOK.get().is_none_or(|hook| call_guarded!(hook(range_table, permissions, raises_error)))

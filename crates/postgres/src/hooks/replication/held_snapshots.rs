@@ -1,0 +1,45 @@
+//! Keeps the catalog of a slot's position readable on every node, until the next statement of the slot's creator.
+//!
+//! A session on each node imports the slot's snapshot before any DDL follows, and exports it as a snapshot of PostgreSQL.
+
+use std::cell::RefCell;
+use std::fs;
+
+use pgrx::pg_sys;
+use waterline_types::Lsn;
+
+use crate::ddl::peers::{self, libpq::PeerConnection};
+use crate::hooks::functions::exported_snapshot::{SNAPSHOT_DIRECTORY, has_position};
+use crate::pg::local::BackendLocal;
+use crate::transaction::catalog::shared::get_state;
+
+static HOLDER_SESSIONS: BackendLocal<RefCell<Vec<PeerConnection>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+/// Skips a node that does not respond, or on which DDL has already committed, which fails the query of `pg_class`.
+pub unsafe fn hold_snapshot(name: &str) {
+    let script = format!(
+        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}';
+        SAVEPOINT probe; SELECT FROM pg_catalog.pg_class LIMIT 0; ROLLBACK TO probe; RELEASE probe;
+        SELECT pg_catalog.pg_export_snapshot()"
+    );
+    HOLDER_SESSIONS.replace(peers::open_sessions(&script));
+}
+
+pub fn release_snapshot() {
+    HOLDER_SESSIONS.take();
+}
+
+/// Returns PostgreSQL's identifier of the snapshot that a session of this node holds for `lsn`.
+pub unsafe fn find_held_snapshot(lsn: Lsn) -> Option<String> {
+    let is_held = |text: String| {
+        let pid = text.lines().find_map(|line| line.strip_prefix("pid:")?.parse().ok());
+        let exporter = pid.and_then(|pid| pg_sys::BackendPidGetProc(pid).as_ref());
+        has_position(&text, lsn)
+            && exporter.is_some_and(|exporter| {
+                exporter.databaseId == pg_sys::MyDatabaseId
+                    && exporter.roleId.to_u32() == get_state().get_peer_role_oid()
+            })
+    };
+    let mut files = fs::read_dir(SNAPSHOT_DIRECTORY).ok()?.flatten();
+    files.find(|file| fs::read_to_string(file.path()).is_ok_and(is_held))?.file_name().into_string().ok()
+}
