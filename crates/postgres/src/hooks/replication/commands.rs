@@ -105,6 +105,7 @@ unsafe fn create_slot(command: &pg_sys::CreateReplicationSlotCmd) {
         "nothing" => {}
         value => raise_unknown_option("snapshot", value),
     }
+    let signing_key = (snapshot_action == "export").then(|| snapshots::fetch_or_create_signing_key()).flatten();
     let name = to_string(command.slotname);
     let slot = OwnedSlot::create_slot(&name, &to_string(command.plugin), command.temporary);
     let lsn = slot.get_position().confirmed_lsn;
@@ -117,7 +118,7 @@ unsafe fn create_slot(command: &pg_sys::CreateReplicationSlotCmd) {
         let mut storage = transaction::connect().or_raise();
         block_on(storage.lease_history(lsn)).or_raise();
         SNAPSHOT_LEASE.replace(Some(storage));
-        snapshots::format_snapshot_name(lsn)
+        snapshots::format_snapshot_name(lsn, signing_key)
     });
     run_uncancelable(|| {
         snapshot_name.iter().for_each(|name| hold_snapshot(name));

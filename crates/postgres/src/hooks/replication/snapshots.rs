@@ -8,15 +8,15 @@ use std::ffi::c_int;
 
 use pgrx::{pg_guard, pg_sys};
 use waterline_ipc::block_on;
-use waterline_transaction::ReadPosition;
-use waterline_types::{Error, Lsn, Result};
+use waterline_transaction::{LockMode, ReadPosition, WaitPolicy};
+use waterline_types::{Lsn, Result};
 
 use super::held_snapshots::find_held_snapshot;
 use crate::ddl::statistics::are_statistics;
-use crate::pg::error::{OrRaise, Report};
+use crate::pg::error::Report;
 use crate::pg::ffi::{call_guarded, iter_pointers};
 use crate::pg::local::BackendLocal;
-use crate::transaction::catalog::store::{self, Storage};
+use crate::transaction::catalog::store::{self, NODES, Storage};
 use crate::transaction::catalog::{FIRST_USER_OID, progress};
 use crate::transaction::{block_locks, snapshot};
 
@@ -24,8 +24,11 @@ use crate::transaction::{block_locks, snapshot};
 const SNAPSHOT_PREFIX: &str = "slot-";
 /// Earlier nodes accept only a name without a signature.
 const SIGNED_NAME_VERSION: u32 = 5;
-/// Has a key that all nodes share.
-const KEY_FILE: &str = "waterline.peer_password";
+/// The row of the signing key in `NODES`.
+const SIGNING_KEY_ROW: i64 = 2;
+
+/// Random and stored once, so that names outlast a rotation of the cluster's credentials.
+type SigningKey = [u8; 32];
 
 static NEXT_PERMISSION_HOOK: BackendLocal<Cell<pg_sys::ExecutorCheckPerms_hook_type>> =
     BackendLocal::new(Cell::new(None));
@@ -49,9 +52,35 @@ pub unsafe fn require_new_snapshot_transaction(statement: &str) {
     }
 }
 
+fn fetch_signing_key(storage: &mut Storage) -> Result<Option<SigningKey>> {
+    let lsn = block_on(storage.fetch_read_position())?.lsn;
+    store::get_value(storage, NODES, &store::encode_key(&[SIGNING_KEY_ROW]), lsn)
+}
+
+/// Returns `None` while names have no signature.
+pub unsafe fn fetch_or_create_signing_key() -> Option<SigningKey> {
+    let row_key = store::encode_key(&[SIGNING_KEY_ROW]);
+    store::run_separately(|storage| {
+        if store::fetch_current_control_state(storage)?.version.0 < SIGNED_NAME_VERSION {
+            return Ok(None);
+        }
+        while fetch_signing_key(storage)?.is_none() {
+            if block_on(storage.lock(NODES, &row_key, LockMode::Update, WaitPolicy::Block, false))?.is_none() {
+                let mut key = SigningKey::default();
+                if !pg_sys::pg_strong_random(key.as_mut_ptr().cast(), key.len()) {
+                    Report::new("XX000", "could not generate a random signing key").raise();
+                }
+                store::put_value(storage, NODES, row_key, &key)?;
+                return store::commit(storage).map(|_| Some(key));
+            }
+            block_on(storage.rollback())?;
+        }
+        fetch_signing_key(storage)
+    })
+}
+
 /// Every role can read the slots' positions. The signature shows that the importer got the name from the slot's creator.
-unsafe fn compute_signature(lsn: Lsn) -> String {
-    let key = std::fs::read(KEY_FILE).map_err(Error::from).or_raise();
+unsafe fn compute_signature(lsn: Lsn, key: &SigningKey) -> String {
     let (text, mut digest) = (format!("{SNAPSHOT_PREFIX}{lsn} in {}", pg_sys::MyDatabaseId.to_u32()), [0; 32]);
     call_guarded!(waterline_compute_hmac(
         key.as_ptr(),
@@ -63,10 +92,10 @@ unsafe fn compute_signature(lsn: Lsn) -> String {
     digest[..16].iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-pub unsafe fn format_snapshot_name(lsn: Lsn) -> String {
-    match store::run_separately(store::fetch_current_control_state).version.0 >= SIGNED_NAME_VERSION {
-        true => format!("{SNAPSHOT_PREFIX}{lsn}-{}", compute_signature(lsn)),
-        false => format!("{SNAPSHOT_PREFIX}{lsn}"),
+pub unsafe fn format_snapshot_name(lsn: Lsn, signing_key: Option<SigningKey>) -> String {
+    match signing_key {
+        Some(key) => format!("{SNAPSHOT_PREFIX}{lsn}-{}", compute_signature(lsn, &key)),
+        None => format!("{SNAPSHOT_PREFIX}{lsn}"),
     }
 }
 
@@ -77,11 +106,12 @@ pub unsafe fn find_slot_snapshot(identifier: &str) -> Option<(Lsn, Option<String
     let (position, signature) = suffix.split_once('-').unwrap_or((suffix, ""));
     let lsn = Lsn(position.parse().ok()?);
     require_new_snapshot_transaction("SET TRANSACTION SNAPSHOT");
-    let is_authorized = pg_sys::has_rolreplication(pg_sys::GetUserId()) || {
-        let expected = compute_signature(lsn);
-        signature.len() == expected.len()
-            && pg_sys::timingsafe_bcmp(signature.as_ptr().cast(), expected.as_ptr().cast(), expected.len()) == 0
-    };
+    let is_authorized = pg_sys::has_rolreplication(pg_sys::GetUserId())
+        || store::run_separately(fetch_signing_key).is_some_and(|key| {
+            let expected = compute_signature(lsn, &key);
+            signature.len() == expected.len()
+                && pg_sys::timingsafe_bcmp(signature.as_ptr().cast(), expected.as_ptr().cast(), expected.len()) == 0
+        });
     let control = store::run_separately(store::fetch_current_control_state);
     let mut slots = control.replication_slots.by_name.values();
     if !is_authorized

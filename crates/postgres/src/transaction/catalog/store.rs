@@ -31,6 +31,7 @@ pub type Storage = Transaction<Connection>;
 pub const CATALOG_ROWS: TableId = TableId(1);
 pub const HISTORY: TableId = TableId(2);
 /// The address of each compute node, by name. Format 3 also stored rows under the key prefix 1, which nothing reads.
+/// From cluster version 5, the key 2 has the signing key of the names of slots' snapshots.
 pub const NODES: TableId = TableId(3);
 /// Has no rows. Its keys name cluster-wide locks.
 pub const LOCKS: TableId = TableId::OBJECT_LOCKS;
