@@ -13,7 +13,6 @@ use waterline_protocol::page::{PageRequest, PurgeLayers};
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use waterline_types::key::is_generated_key;
-use waterline_types::record::CatalogChange;
 use waterline_types::{ControlState, ErrorKind, KeyRange, Record, TableDescriptor, TableId};
 
 use crate::target::Target;
@@ -43,19 +42,13 @@ fn list_tables(tables: &Tables, name: &str) -> Result<Vec<TableId>> {
     Ok(ids)
 }
 
-/// Deletions do not reach such an index, and nothing reads it. It stays in PostgreSQL's catalog, without storage.
-async fn drop_unmaintained_indexes(config: &ClusterConfig, control: &ControlState, tables: &[TableId]) -> Result<()> {
+/// The metadata service drops the storage of any other index that deletions do not reach.
+fn require_no_open_build(control: &ControlState, tables: &[TableId]) -> Result<()> {
     if let Some(id) = tables.iter().find(|&&id| control.bulk.find_index_job(id).is_some()) {
         anyhow::bail!(
             "the build of index {:?} is running or was interrupted; complete it or drop the index",
             control.tables[id].name
         );
-    }
-    let indexes: Vec<_> = tables.iter().filter(|id| control.tables[id].is_unmaintained_index()).collect();
-    if !indexes.is_empty() {
-        let mut transaction = Client::connect(config, SESSION_NAME, 0).await?.open_transaction();
-        indexes.into_iter().for_each(|&id| transaction.add_catalog_change(CatalogChange::DropTable(id)));
-        transaction.commit(control.schema_lsn).await?;
     }
     Ok(())
 }
@@ -148,7 +141,7 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let key_result = key_result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
     let control = log.call_leader(&GetControlState).await?;
     let tables = list_tables(&control.tables, &arguments.table)?;
-    drop_unmaintained_indexes(&config, &control, &tables).await?;
+    require_no_open_build(&control, &tables)?;
     // The cluster does everything from here on. The rest of the command only hastens it and waits.
     let load_result = require_no_open_load(&control, &tables);
     let lsn = log.submit(Record::RequestPurge(tables)).await?.lsn;

@@ -43,8 +43,8 @@ pub enum JobChange {
     /// Makes the files of `source` visible. They hold only inserts, and the transaction's locks must cover their keys.
     /// `tables` must include the table of each file, and be among those of the commit.
     Attach { source: FileSource, tables: Vec<TableId> },
-    /// Ends the job, if it is open, and discards the files that it has not attached. From cluster version 5, a commit with
-    /// other catalog changes is rejected unless the job is open, so an index build commits its completion or its cleanup.
+    /// Ends the job, if it is open, and discards the files that it has not attached. A commit with other catalog changes is
+    /// rejected unless the job is open, so an index build commits either its completion or its cleanup.
     Abort(JobId),
     /// The commit's writes bring the index of `job` from its source's rows at `from` to those at `to`. If the two are
     /// equal, they fill the empty index.
@@ -205,7 +205,6 @@ impl ControlState {
         }
         if let Some(&JobChange::Abort(job)) = commit.get_job_change()
             && commit.catalog_changes.len() > 1
-            && self.version.0 >= 5
         {
             self.bulk.require_job(job)?;
         }

@@ -1,5 +1,6 @@
 """The cleanup of a canceled index build must not damage the index if another node completes it during a pause."""
 
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from harness import Cluster, wait_until
 from harness.fail_points import FailPoints
 from harness.oracle import run_statement
+from upgrade.releases import CURRENT_RELEASE, NEXT_RELEASE, SIMULATION_VARIABLE
 
 # Only the first build sleeps, so that it can be canceled.
 SCHEMA = """CREATE FUNCTION is_indexed(id int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$
@@ -41,8 +43,17 @@ def cancel_build_and_pause(cluster: Cluster, fail_points: FailPoints, commits_be
         assert build.result(60).sqlstate == "57014"
 
 
-@pytest.mark.parametrize("commits_before_pause", [False, True])
-def test_pause_during_cleanup_keeps_index(fail_points: FailPoints, start_cluster, commits_before_pause: bool) -> None:
+@pytest.mark.parametrize(
+    ("release", "commits_before_pause"), [(CURRENT_RELEASE, False), (NEXT_RELEASE, False), (NEXT_RELEASE, True)]
+)
+def test_pause_during_cleanup_keeps_index(
+    monkeypatch: pytest.MonkeyPatch,
+    fail_points: FailPoints,
+    start_cluster: Callable[..., Cluster],
+    release: str,
+    commits_before_pause: bool,
+) -> None:
+    monkeypatch.setenv(SIMULATION_VARIABLE, release)
     cluster = start_cluster(log_nodes=1, computes=2)
     cluster.query(SCHEMA)
     cancel_build_and_pause(cluster, fail_points, commits_before_pause)

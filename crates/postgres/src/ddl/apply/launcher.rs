@@ -327,11 +327,12 @@ unsafe fn fence_earlier_sessions(storage: &mut store::Storage) -> Result<bool> {
     Ok(!sessions.is_empty())
 }
 
-/// Discards the sequence ranges that were reset, and records the last change that this node missed.
+/// Discards the sequence ranges that were reset, and records the stored indexes and the last change that this node missed.
 unsafe fn apply_control_state() -> Result<()> {
     let control = try_run_separately(store::fetch_current_control_state)?;
     let state = get_state();
     control.sequence_resets.iter().for_each(|(&id, &lsn)| state.sequence_ranges.discard_range(id, lsn));
+    state.stored_indexes.update_ids(&control);
     let own_name = nodes::get_own_name();
     let own_sessions = control.sessions.values().filter(|session| session.client_name == own_name);
     let missed_lsn = own_sessions.map(|session| session.missed_change_lsn).max();

@@ -3,6 +3,7 @@
 mod configured_password;
 pub mod constraints;
 pub mod freshness;
+pub mod index_storage;
 pub mod local_snapshots;
 pub mod object_ids;
 pub mod progress;

@@ -12,6 +12,7 @@ use crate::ddl::locks::missed::MissedLocks;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::freshness::{CatalogLeaseState, TransactionStart};
+use crate::transaction::catalog::index_storage::StoredIndexes;
 use crate::transaction::catalog::object_ids::ObjectIdLease;
 
 /// All zeros is the initial state. One `TransactionStart` for each backend follows it, and then as many `PeerTransaction`s
@@ -46,6 +47,7 @@ pub struct SharedState {
     pub storage_wait_event: AtomicU32,
     pub object_ids: ObjectIdLease,
     pub sequence_ranges: RangeCache,
+    pub stored_indexes: StoredIndexes,
     /// 0 until a process has asked the log.
     pub cluster_id: AtomicU64,
 }

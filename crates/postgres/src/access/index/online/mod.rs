@@ -226,7 +226,7 @@ impl Drop for Build {
     fn drop(&mut self) {
         let end_job = |storage: &mut Storage| {
             // Another node may have completed the job while this one was paused. The index is then valid, and the log
-            // leader rejects the `Abort`. A leader of cluster version 4 does not, so this check precedes the commit.
+            // leader rejects the `Abort`. A leader that supports only version 4 does not, so this check precedes the commit.
             if let Some(job) = self.job {
                 store::fetch_current_control_state(storage)?.bulk.require_job(job)?;
             }
