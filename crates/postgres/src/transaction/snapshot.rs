@@ -403,6 +403,7 @@ pub unsafe fn resolve(snapshot: pg_sys::Snapshot) -> Snapshot {
 /// DDL that validates or copies rows must see every commit, so it first stops the table's writers on all nodes.
 pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) -> Snapshot {
     let snapshot = if snapshot.is_null() { &raw mut pg_sys::SnapshotSelfData } else { snapshot };
+    ddl::locks::advisory::record_scan();
     // Such DDL uses `GetLatestSnapshot` or no MVCC snapshot. A query inside DDL, as in CREATE TABLE AS, keeps its snapshot.
     if ddl::fence_writers(table) && (!is_mvcc(snapshot) || epochs::is_latest(snapshot)) {
         let lsn = fetch_newest_lsn();

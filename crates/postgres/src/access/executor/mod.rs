@@ -254,7 +254,7 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
     ddl::check_lease(std::ptr::null());
     // A suspended portal resumes without `start_query`.
     pool::interrupts::check_statement_start(std::ptr::null());
-    ddl::locks::advisory::record_query();
+    ddl::locks::advisory::record_query(&*(*query).plannedstmt);
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), query, || {
         past_position::run_query(query, || {

@@ -22,12 +22,14 @@ use super::fence::{LockKind, get_wait_policy};
 use crate::ddl::publish::capture;
 use crate::pg::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::pg::error::{OrRaise, Report};
-use crate::pg::ffi::call_guarded;
+use crate::pg::ffi::{call_guarded, iter_oids};
 use crate::pg::local::BackendLocal;
 use crate::session::pool::interrupts::with_statement_timeout;
 use crate::transaction;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
+use crate::transaction::catalog::FIRST_USER_OID;
 use crate::transaction::catalog::store::{self, Storage};
+use crate::transaction::snapshot::QUERY_DEPTH;
 use crate::transaction::waits::epochs;
 
 /// The OID and the C symbol of each function. The symbol says what the function does.
@@ -73,6 +75,12 @@ static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCe
 /// The number of queries that the current transaction has run, without those that called an unlock function.
 static QUERY_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 static IS_LAST_QUERY_COUNTED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// Whether the current transaction has scanned a stored table, under any snapshot.
+static HAS_SCANNED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// Whether a plan of the running statement has a user's relation or function.
+static MAY_STATEMENT_SCAN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// Becomes `LOSS_ERROR` if the statement that has released a lost lock then scans under its earlier snapshot.
+static STATEMENT_LOSS_ERROR: BackendLocal<RefCell<Option<Error>>> = BackendLocal::new(RefCell::new(None));
 /// Why the locks were lost, if the current transaction has released one after reading or writing under it.
 static LOSS_ERROR: BackendLocal<RefCell<Option<Error>>> = BackendLocal::new(RefCell::new(None));
 
@@ -153,6 +161,10 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     prepare_side_effect(SideEffect::Permanent);
     if name.contains("_unlock") {
         QUERY_COUNT.set(QUERY_COUNT.get() - u64::from(IS_LAST_QUERY_COUNTED.take()));
+        // The statement may still read, and its snapshot must not include a commit of the lock's next holder.
+        if holds_lock() && MAY_STATEMENT_SCAN.get() {
+            prepare_wait();
+        }
         check_locks_before_release();
         let result = call_guarded!(original(call));
         release_unheld_locks();
@@ -212,14 +224,32 @@ pub(super) fn holds_lock() -> bool {
 }
 
 #[inline]
-pub fn record_query() {
+pub unsafe fn record_query(statement: &pg_sys::PlannedStmt) {
     QUERY_COUNT.set(QUERY_COUNT.get() + 1);
     IS_LAST_QUERY_COUNTED.set(true);
+    if QUERY_DEPTH.get() == 0 {
+        MAY_STATEMENT_SCAN.set(false);
+        STATEMENT_LOSS_ERROR.take();
+    }
+    if !statement.invalItems.is_null() || iter_oids(statement.relationOids).any(|oid| oid.to_u32() >= FIRST_USER_OID) {
+        MAY_STATEMENT_SCAN.set(true);
+    }
+}
+
+#[inline]
+pub fn record_scan() {
+    HAS_SCANNED.set(true);
+    if let Some(error) = STATEMENT_LOSS_ERROR.take() {
+        LOSS_ERROR.replace(Some(error));
+    }
 }
 
 pub fn end_transaction() {
     QUERY_COUNT.set(0);
     IS_LAST_QUERY_COUNTED.set(false);
+    HAS_SCANNED.set(false);
+    MAY_STATEMENT_SCAN.set(false);
+    STATEMENT_LOSS_ERROR.take();
     LOSS_ERROR.take();
 }
 
@@ -229,7 +259,7 @@ fn has_writes() -> bool {
 
 /// Returns false if the transaction has only released locks, which must succeed after their loss.
 fn may_rely_on_locks() -> bool {
-    QUERY_COUNT.get() > 0 || has_writes() || epochs::has_used_position()
+    QUERY_COUNT.get() > 0 || HAS_SCANNED.get() || has_writes() || epochs::has_used_position()
 }
 
 /// The commit proves only the locks that remain, so those that protected the reads and writes so far are checked here.
@@ -237,10 +267,11 @@ unsafe fn check_locks_before_release() {
     if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
         && !locks.is_empty()
         // DDL writes to storage only at its commit.
-        && (may_rely_on_locks() || capture::may_have_changes())
+        && let relies_on_locks = (may_rely_on_locks() || capture::may_have_changes())
+        && (relies_on_locks || MAY_STATEMENT_SCAN.get())
         && let Err(error) = block_on(storage.get_lock_dependency(collect_shards(locks)))
     {
-        LOSS_ERROR.replace(Some(error));
+        if relies_on_locks { &LOSS_ERROR } else { &STATEMENT_LOSS_ERROR }.replace(Some(error));
     }
 }
 
