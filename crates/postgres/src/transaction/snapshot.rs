@@ -96,14 +96,16 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
 /// The number of queries that are running inside one another. The executor's hooks set it.
 pub static QUERY_DEPTH: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
 
-/// A nested query may share a snapshot that had its position before the query locked its tables. In DO and CALL, an
-/// expression that is evaluated without a query can enclose one.
+/// Whether a function has issued the outermost running query. The executor's hooks set it.
+pub static IS_FUNCTION_QUERY: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+
+/// A nested query may share a snapshot that had its position before the query locked its tables. Each query of a function is
+/// nested, since its caller may be an expression that is evaluated without a query, as in COPY, EXECUTE or PL/pgSQL.
 #[inline]
-pub unsafe fn is_in_nested_query() -> bool {
-    use pg_sys::CommandTag::{CMDTAG_CALL, CMDTAG_DO};
+pub fn is_in_nested_query() -> bool {
     match QUERY_DEPTH.get() {
         0 => false,
-        1 => pg_sys::ActivePortal.as_ref().is_some_and(|portal| matches!(portal.commandTag, CMDTAG_CALL | CMDTAG_DO)),
+        1 => IS_FUNCTION_QUERY.get(),
         _ => true,
     }
 }

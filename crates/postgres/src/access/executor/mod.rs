@@ -30,7 +30,7 @@ use crate::pg::settings::ReadLsnScope;
 use crate::session::pool;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect, prepare_wait};
 use crate::transaction::catalog::local_snapshots;
-use crate::transaction::snapshot::QUERY_DEPTH;
+use crate::transaction::snapshot::{IS_FUNCTION_QUERY, QUERY_DEPTH};
 use crate::transaction::waits::table_waits;
 use crate::transaction::{self, handle, parallel, snapshot, speculation};
 
@@ -123,6 +123,15 @@ pub unsafe fn assigns_key_column(statement: &pg_sys::ModifyTableState) -> bool {
     pg_sys::ExecUpdateLockMode(statement.ps.state, statement.resultRelInfo) == pg_sys::LockTupleMode::LockTupleExclusive
 }
 
+/// Returns whether a procedural language or a SQL function runs `query`. Outside CALL, only the last query of a SQL function
+/// is recognized. The rows of its other queries are discarded, or read under snapshots of their own.
+unsafe fn is_function_query(query: &QueryDesc) -> bool {
+    // SPI exports no accessor for its connection. No relation has an empty name, so this call has no effect.
+    pg_sys::SPI_unregister_relation(c"".as_ptr()) != pg_sys::SPI_ERROR_UNCONNECTED
+        || query.dest.as_ref().is_some_and(|receiver| receiver.mydest == pg_sys::CommandDest::DestSQLFunction)
+        || pg_sys::ActivePortal.as_ref().is_some_and(|portal| portal.commandTag == pg_sys::CommandTag::CMDTAG_CALL)
+}
+
 /// Marks a statement as the innermost one until it is dropped.
 struct StatementScope {
     outer_kind: StatementKind,
@@ -131,7 +140,11 @@ struct StatementScope {
 }
 
 impl StatementScope {
-    unsafe fn enter(kind: StatementKind) -> Self {
+    /// `query` is null for a utility statement.
+    unsafe fn enter(kind: StatementKind, query: *const QueryDesc) -> Self {
+        if let Some(query) = query.as_ref().filter(|_| QUERY_DEPTH.get() == 0) {
+            IS_FUNCTION_QUERY.set(is_function_query(query));
+        }
         sequence::invalidate_cluster_state();
         let outer_depth = QUERY_DEPTH.replace(QUERY_DEPTH.get() + u32::from(kind != StatementKind::Utility));
         Self { outer_kind: STATEMENT_KIND.replace(kind), outer_depth, _locked_row: table::LockedRowScope::enter() }
@@ -151,7 +164,7 @@ impl Drop for StatementScope {
 /// A speculation leaves them to its validation, which precedes its output. `query` is null for a utility statement.
 unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step: impl FnOnce()) {
     let scopes = (
-        StatementScope::enter(kind),
+        StatementScope::enter(kind, query),
         ReadLsnScope::follow_setting(),
         sequence::StatementScope::enter(query.as_ref().map(|query| &*query.plannedstmt)),
     );
@@ -214,7 +227,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
         cursor_plan::remove_offload_if_updatable(&mut *query);
     }
     let may_reuse = !is_explain_only && !is_cursor && NEXT_START_HOOK.get().is_none() && NEXT_END_HOOK.get().is_none();
-    let scope = StatementScope::enter(StatementKind::Query);
+    let scope = StatementScope::enter(StatementKind::Query, query);
     match NEXT_START_HOOK.get() {
         _ if may_reuse => reuse::start_executor(query, flags),
         Some(hook) => ffi::call_guarded!(hook(query, flags)),
@@ -233,7 +246,8 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     if QUERY_DEPTH.get() == 0 {
         snapshot::align_query_snapshot(&*query);
     }
-    snapshot::register_query((*query).snapshot, is_cursor);
+    // The portal of EXECUTE is hidden, and ends with its statement.
+    snapshot::register_query((*query).snapshot, is_cursor && (*pg_sys::ActivePortal).visible);
     speculation::check_result_relations((*query).estate);
     if !may_reuse {
         hints::annotate_plan(query, flags, is_cursor);
