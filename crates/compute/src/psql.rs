@@ -15,7 +15,7 @@ use crate::postgres::{Installation, derive_peer_password};
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c event_triggers=off -c client_min_messages=error \
     -c client_encoding=UTF8 -c statement_timeout=0 -c transaction_timeout=0 -c idle_session_timeout=0 -c lock_timeout=60s \
-    -c default_transaction_isolation=read\\ committed";
+    -c exit_on_error=off -c default_transaction_isolation=read\\ committed";
 /// The SQLSTATE classes of errors that say nothing about an index.
 const TRANSIENT_ERROR_CLASSES: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);

@@ -8,16 +8,17 @@ from harness import Cluster
 from harness.oracle import run_statement
 from harness.polling import wait_until
 
-XFAIL_REASON = (
-    "other: If a commit on a healthy compute node waits 3.5 s for storage, LOCK TABLE or DDL on another node skips "
-    "that node, whose open transactions on unrelated tables then fail with 40001."
-)
 SCHEMA = """
 CREATE TABLE orders (id int PRIMARY KEY, status text);
 INSERT INTO orders SELECT id, 'paid' FROM generate_series(1, 1000) AS id;
 CREATE TABLE carts (id int PRIMARY KEY);
 CREATE TABLE settings (id int PRIMARY KEY);
 """
+# Each with the SQLSTATEs that it may return.
+STATEMENTS = {
+    "BEGIN; LOCK TABLE settings; COMMIT": (None,),
+    "SET lock_timeout = '100ms'; ALTER TABLE settings ADD value text": (None, "55P03"),
+}
 DATA_OUTAGE = {"rules": [{"action": "fail", "methods": ["GET"], "key_contains": "/data/"}]}
 
 
@@ -26,9 +27,8 @@ def count_row_locks(cluster: Cluster) -> float:
     return sum(cluster.get_metrics(name).get("waterline_pageserver_row_locks", 0) for name in names)
 
 
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
-def test_unrelated_block_commits(cluster: Cluster) -> None:
+@pytest.mark.parametrize("statement", STATEMENTS)
+def test_unrelated_block_commits(cluster: Cluster, statement: str) -> None:
     """A block on compute-1 is open while compute-0 locks another table.
 
     Meanwhile another session of compute-1 updates an evicted row, whose lock request waits for the object store.
@@ -46,10 +46,10 @@ def test_unrelated_block_commits(cluster: Cluster) -> None:
         cluster.set_object_store_faults(DATA_OUTAGE)
         shopper.execute("BEGIN")
         shopper.execute("INSERT INTO carts VALUES (1)")
-        wait_until(lambda: count_row_locks(cluster) == 1, "the lock on the cart", 20)
+        wait_until(lambda: count_row_locks(cluster) == 1, "the lock on the cart")
         refund = executor.submit(run_statement, refunder, "UPDATE orders SET status = 'refunded' WHERE id = 1")
-        wait_until(lambda: count_row_locks(cluster) == 2, "the lock on the order", 20)
-        requester.execute("BEGIN; LOCK TABLE settings; COMMIT")
+        wait_until(lambda: count_row_locks(cluster) == 2 or refund.done(), "the lock on the order")
+        assert run_statement(requester, statement).sqlstate in STATEMENTS[statement]
         outcome = run_statement(shopper, "COMMIT")
         assert refund.result().sqlstate in ("58030", "40001")
     assert (outcome.sqlstate or outcome.status) == "COMMIT", outcome.message

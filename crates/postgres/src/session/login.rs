@@ -62,6 +62,9 @@ unsafe extern "C-unwind" fn accept_connection(port: *mut c_void, status: c_int) 
             super::client::register_backend();
             let role_name = CString::new(role_name).expect("the name came from a startup packet");
             let packet_role_name = CStr::from_ptr(waterline_replace_user_name(role_name.as_ptr()));
+            if role_name.as_c_str() == crate::ddl::peers::PEER_ROLE {
+                crate::ddl::apply::worker_session::record_server_values();
+            }
             waterline_record_authentication(scram_keys.client_key.as_ptr(), scram_keys.server_key.as_ptr());
             IS_LOGIN.set(is_login);
             if !is_login {

@@ -13,7 +13,7 @@ pub mod temporary_dependents;
 pub mod temporary_owners;
 pub mod temporary_sessions;
 pub mod updates_in_place;
-mod worker_session;
+pub mod worker_session;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;

@@ -11,6 +11,7 @@ use super::{
 use crate::access::index::writer_exclusion;
 use crate::ddl::locks::HeldLock;
 use crate::ddl::statements::{concurrent_index, remote_dependents};
+use crate::transaction::catalog::shared::get_state;
 use crate::transaction::is_interrupted;
 
 /// A request that is not extended for this long leaves the queue and is sent again, which lets the requests behind it pass.
@@ -82,6 +83,10 @@ impl Peer {
             if can_extend && !is_interrupted() {
                 let extended_deadline = get_response_deadline();
                 match self.extend_wait(&mut extension_connection, get_timeout()) {
+                    // While this node cannot reach the log either, the other one's commits may only be waiting for an election.
+                    Err(Failure::Statement { .. }) if !get_state().freshness.has_lease() => {
+                        response_deadline = extended_deadline;
+                    }
                     Err(Failure::Statement { .. }) => {}
                     // An extension without a response may have had its effect.
                     result => (response_deadline, can_extend) = (extended_deadline, result.is_ok()),

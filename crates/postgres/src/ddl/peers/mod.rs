@@ -52,7 +52,7 @@ const CONNECTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const TOO_MANY_CLIENTS_MESSAGE: &str = "too many clients already";
 /// GRANT takes no lock that conflicts with another change of privileges, and that error has no SQLSTATE of its own.
 const CONCURRENT_UPDATE_MESSAGE: &str = "tuple concurrently updated";
-/// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
+/// These apply from the login. `Begin` undoes the other settings of `ALTER DATABASE` and `ALTER ROLE ALL`.
 const SESSION_OPTIONS: &str = "-c idle_session_timeout=3s -c deadlock_timeout=200ms -c statement_timeout=0 \
     -c lock_timeout=0 -c transaction_timeout=0 -c idle_in_transaction_session_timeout=0 -c event_triggers=off \
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c log_statement=none \

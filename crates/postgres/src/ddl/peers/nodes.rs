@@ -147,6 +147,7 @@ pub unsafe fn set_can_yield(can_yield: bool) {
 pub unsafe fn end_peer_transaction() {
     if let Some(entry) = find_peer_transaction() {
         entry.can_yield.store(false, Ordering::SeqCst);
+        entry.is_waiting_for_commits.store(false, Ordering::SeqCst);
         entry.token.store(0, Ordering::SeqCst);
         entry.node_name_hash.store(0, Ordering::SeqCst);
         entry.pid.store(0, Ordering::SeqCst);

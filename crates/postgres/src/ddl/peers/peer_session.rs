@@ -45,6 +45,7 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
 unsafe fn serve_request(request: PeerRequest) {
     match request {
         PeerRequest::Begin { cluster_id, target_name, node_name, pid, token } => {
+            apply::worker_session::restore_server_values();
             nodes::check_own_identity(cluster_id, &target_name).or_raise();
             // A process that another one has replaced must not take the locks in its name.
             if !get_state().freshness.has_lease() {
@@ -53,9 +54,10 @@ unsafe fn serve_request(request: PeerRequest) {
             nodes::begin_peer_transaction(&node_name, pid, token);
             IS_SERVING.set(true);
         }
+        PeerRequest::Lock { locks, .. } if locks.is_empty() => {}
         PeerRequest::Lock { locks, named_relations, is_restart, .. } => {
             acquire_locks(locks, &named_relations, is_restart);
-            crate::transaction::wait_for_deferred_commits();
+            wait_deadline::wait_for_deferred_commits();
         }
         PeerRequest::WaitForLocks { locks } => {
             for lock in locks {

@@ -2,6 +2,9 @@
 //!
 //! The timeout is short, so that the other node notices a cancellation or a failure of this one. But a request that leaves
 //! the lock's queue lets new transactions pass, which may outlast each of its attempts.
+//!
+//! The request then waits for this node's deferred commits, which can take as long as a failover of storage. That wait is
+//! extended in the same way, so the other node does not skip this one, unless this one has lost its catalog lease.
 
 use std::cell::{Cell, LazyCell};
 use std::ffi::c_int;
@@ -10,15 +13,18 @@ use std::time::Duration;
 
 use pgrx::pg_sys;
 
+use super::RESPONSE_TIMEOUT;
 use super::nodes::find_peer_transaction;
 use crate::ddl::locks::wait_chains::WaitChains;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
 use crate::session::pool::interrupts::disable_timeout;
-use crate::transaction::catalog::shared::{PeerTransaction, get_peer_transactions};
+use crate::transaction::catalog::shared::{PeerTransaction, get_peer_transactions, get_state};
 use crate::transaction::waits;
 
 const CHECK_INTERVAL_MS: c_int = 10;
+/// The wait for commits may exceed the deadline by this, because NOWAIT must not fail for a commit of ordinary duration.
+const COMMIT_GRACE_US: i64 = RESPONSE_TIMEOUT.as_micros() as i64 / 2;
 
 static TIMER: BackendLocal<Cell<Option<c_int>>> = BackendLocal::new(Cell::new(None));
 
@@ -35,10 +41,34 @@ unsafe extern "C" fn cancel_expired_wait() {
     if pg_sys::proc_exit_inprogress {
         return;
     }
-    let is_expired = |entry: &PeerTransaction| entry.wait_deadline.load(SeqCst) <= GetCurrentTimestamp();
-    if !(*pg_sys::MyProc).waitLock.is_null() && find_peer_transaction().is_some_and(is_expired) {
+    let Some(entry) = find_peer_transaction() else { return };
+    let overrun_us = GetCurrentTimestamp() - entry.wait_deadline.load(SeqCst);
+    if !(*pg_sys::MyProc).waitLock.is_null() && overrun_us >= 0
+        || has_extensible_commit_wait(entry) && overrun_us >= COMMIT_GRACE_US
+    {
         (pg_sys::QueryCancelPending, pg_sys::InterruptPending) = (1, 1);
     }
+}
+
+/// The commits of a node without a lease may never end.
+fn has_extensible_commit_wait(entry: &PeerTransaction) -> bool {
+    entry.is_waiting_for_commits.load(SeqCst) && get_state().freshness.has_lease()
+}
+
+struct CommitWaitScope(&'static PeerTransaction);
+
+impl Drop for CommitWaitScope {
+    fn drop(&mut self) {
+        self.0.is_waiting_for_commits.store(false, SeqCst);
+    }
+}
+
+pub unsafe fn wait_for_deferred_commits() {
+    let _scope = find_peer_transaction().map(|entry| {
+        entry.is_waiting_for_commits.store(true, SeqCst);
+        CommitWaitScope(entry)
+    });
+    crate::transaction::wait_for_deferred_commits();
 }
 
 /// Stops the timer, and restores the value of `lock_timeout`.
@@ -54,7 +84,7 @@ impl Drop for TimerScope {
     }
 }
 
-/// Fails with 57014 if `serve_request` waits for a lock after its deadline.
+/// Fails with 57014 if `serve_request` waits for a lock or a commit after its deadline.
 pub unsafe fn run_with_deadline(serve_request: impl FnOnce()) {
     /// Asks for any free id.
     const USER_TIMEOUT: c_int = 13;
@@ -85,7 +115,10 @@ pub unsafe fn extend_wait(token: u64, timeout: Duration) {
         !holders.is_empty() && (has_advanced || !waits::has_external_wait(&holders, has_only_row_waits))
     };
     let mut entries = get_peer_transactions().iter();
-    let entry = entries.find(|entry| entry.token.load(SeqCst) == token && can_extend(entry.pid.load(SeqCst)));
+    let entry = entries.find(|entry| {
+        entry.token.load(SeqCst) == token
+            && (has_extensible_commit_wait(entry) && !timeout.is_zero() || can_extend(entry.pid.load(SeqCst)))
+    });
     let entry = entry.unwrap_or_else(|| Report::new("55P03", "the lock wait cannot be extended").raise());
     entry.wait_deadline.store(GetCurrentTimestamp() + timeout.as_micros() as i64, SeqCst);
 }

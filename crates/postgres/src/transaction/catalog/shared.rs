@@ -65,6 +65,7 @@ pub struct PeerTransaction {
     pub can_yield: AtomicBool,
     /// A `TimestampTz`. See `peers::wait_deadline`.
     pub wait_deadline: AtomicI64,
+    pub is_waiting_for_commits: AtomicBool,
 }
 
 static STATE: BackendLocal<Cell<*mut SharedState>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));
