@@ -182,7 +182,11 @@ async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
     running.retain(|(node, _, _)| overridden_names.contains(&node.name));
     // The clock covers a timeline that the running nodes' disks have lost.
     let timelines = running.iter().map(|(_, _, status)| get_timeline(status.term) + 1);
-    let timeline = timelines.fold(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), u64::max);
+    // Nodes that have never had an election start a new log, which only the first timeline allows.
+    let timeline = match running.iter().all(|(_, _, status)| status.term == 0) {
+        true => 0,
+        false => timelines.fold(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), u64::max),
+    };
     let status_client = StatusClient::new(config)?;
     let nodes = config.nodes.iter().filter(|node| !matches!(node.role, Role::Log | Role::ObjectStore));
     let reports = status_client.fetch_reports(nodes.clone()).await;

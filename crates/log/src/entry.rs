@@ -51,7 +51,7 @@ impl Checkpoint {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Payload {
-    /// The first entry of a leader's term.
+    /// The first entry of a leader's term, or the one after a change of the members.
     Empty,
     Membership(Membership),
     /// Records with consecutive LSNs, in the format of [`waterline_protocol::batch`].

@@ -3,8 +3,6 @@
 import subprocess
 import time
 
-import pytest
-
 from harness import Cluster, wait_until
 from harness.network import create_network
 from harness.standbys import delete_nodes, list_leader_members, replace_member, wait_for_log_nodes
@@ -42,10 +40,19 @@ def check_override(start_cluster, blocked_links: list[tuple[str, str]]) -> None:
         assert cluster.query("SELECT id FROM orders ORDER BY id") == [(1,), (2,)]
 
 
-@pytest.mark.xfail(
-    strict=False,
-    reason="hang: If the running members cannot reach each other during `waterline log accept-data-loss-risk`, one "
-    "with an empty disk can start a log of its own, and the cluster stays down. The other disks keep their logs.",
-)
 def test_override_during_a_partition(start_cluster) -> None:
     check_override(start_cluster, [("log-0", "log-3"), ("log-3", "log-0")])
+
+
+def test_override_starts_log_of_new_nodes(start_cluster) -> None:
+    """Two of three log nodes run, and neither has ever had a log."""
+    cluster: Cluster = start_cluster(page_servers=1, computes=1)
+    cluster.stop()
+    for node_name in cluster.get_node_names():
+        cluster.delete_node_data(node_name)
+    cluster.restart_node(*(name for name in cluster.get_node_names() if name != "log-2"), is_waiting=False)
+    wait_for_log_nodes(cluster, ["log-0", "log-1"])
+    cluster.run_command("log accept-data-loss-risk")
+    wait_until(lambda: cluster.query("SELECT 1"), "the compute node")
+    cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
+    assert cluster.query("TABLE orders") == [(1,)]

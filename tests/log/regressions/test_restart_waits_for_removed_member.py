@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import Cluster, wait_until
 from harness.standbys import delete_nodes, list_leader_members, replace_member, wait_for_log_nodes
 
@@ -25,15 +23,10 @@ def check_restart_after_replacement(start_cluster, has_later_commit: bool) -> No
     cluster.kill_node(*MEMBER_NAMES)
     cluster.restart_node(*MEMBER_NAMES, is_waiting=False)
     wait_for_log_nodes(cluster, MEMBER_NAMES)
-    wait_until(lambda: list_leader_members(cluster) == MEMBER_NAMES, "a leader", 60 if has_later_commit else 15)
+    wait_until(lambda: list_leader_members(cluster) == MEMBER_NAMES, "a leader", 60)
     assert cluster.query("SELECT id FROM orders") == [(1,)]
 
 
-@pytest.mark.xfail(
-    strict=False,
-    reason="hang: If all members of an idle log restart after a standby has replaced one, they elect no leader until "
-    "the replaced node runs again, or `waterline log accept-data-loss-risk` is used.",
-)
 def test_restart_of_idle_log(start_cluster) -> None:
     check_restart_after_replacement(start_cluster, has_later_commit=False)
 

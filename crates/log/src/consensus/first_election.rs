@@ -2,7 +2,8 @@
 //!
 //! An overridden node counts as confirmed, but may have an old log and with it an old list of members. A majority of
 //! that list need not include the node with the newest log. So until a leader of the timeline has reached it, a node
-//! helps to elect no log, not even its own, that is older than that of a running candidate.
+//! helps to elect no log, not even its own, that is older than that of a running candidate. Nor does it elect an empty log,
+//! whose members come from the configuration: a partition may hide the candidates, and its leader would start another cluster.
 
 use waterline_protocol::log::get_timeline;
 
@@ -40,7 +41,9 @@ impl Consensus {
     pub(super) fn is_log_electable(&self, last: EntryId) -> bool {
         let FirstElection { best_candidacy, remaining_delay_ticks } = self.first_election;
         get_timeline(self.raft.term) == get_timeline(self.get_last_entry().term)
-            || (remaining_delay_ticks == 0 && best_candidacy.is_none_or(|(best, _)| best <= (last.term, last.index)))
+            || (last.index > 0
+                && remaining_delay_ticks == 0
+                && best_candidacy.is_none_or(|(best, _)| best <= (last.term, last.index)))
     }
 
     pub(super) fn get_last_entry(&self) -> EntryId {

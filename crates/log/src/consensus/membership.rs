@@ -4,6 +4,7 @@
 //! learner. The leader replicates to an unconfirmed member under the learner id, while the voter id stays silent and
 //! keeps the size of the quorum unchanged. Confirmation moves the progress to the voter id.
 
+use bytes::Bytes;
 use raft::Progress;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use waterline_protocol::log::COPYING_LOG_MESSAGE;
@@ -186,6 +187,14 @@ impl Consensus {
         }
         if membership != self.membership {
             self.last_membership_index = self.propose(Payload::encode_membership(&membership));
+        }
+    }
+
+    /// On the leader: appends an empty entry after a committed change of the members, because a commit index reaches the
+    /// disks only with a later entry. After a restart of all members, the election would otherwise need a removed node.
+    pub(super) fn persist_member_change(&mut self) {
+        if self.written_commit_index < self.member_change_index && self.can_propose() {
+            self.propose(Bytes::new());
         }
     }
 

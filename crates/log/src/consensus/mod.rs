@@ -150,6 +150,8 @@ pub struct Consensus {
     applied_index: u64,
     /// On the leader: the last membership entry that it proposed.
     last_membership_index: u64,
+    /// The last applied entry that has added or removed a member.
+    member_change_index: u64,
     /// On the leader: the memberships for the member registry, with the committed one first.
     plan: MembershipPlan,
     is_plan_recorded: bool,
@@ -170,6 +172,8 @@ pub struct Consensus {
     /// The last read round that this node started.
     read_round: u64,
     written_hard_state: HardState,
+    /// That of the last [`DiskWrite::Append`].
+    written_commit_index: u64,
     /// The last [`DiskWrite::SetSoleCopy`].
     is_sole_copy: Option<bool>,
     pending_writes: VecDeque<PendingWrite>,
@@ -218,6 +222,7 @@ impl Consensus {
             peers: Vec::new(),
             applied_index: 0,
             last_membership_index: 0,
+            member_change_index: 0,
             plan: MembershipPlan::default(),
             is_plan_recorded: false,
             ballot: Ballot::default(),
@@ -231,6 +236,7 @@ impl Consensus {
             awaited_commit: None,
             read_round: 0,
             written_hard_state: hard_state,
+            written_commit_index: commit_index,
             is_sole_copy: None,
             pending_writes: VecDeque::new(),
             unsynced_bytes: 0,
@@ -265,6 +271,7 @@ impl Consensus {
         self.collect_raft_output();
         self.prune_plan();
         self.propose_confirmations();
+        self.persist_member_change();
         self.replace_dead_member();
         if self.is_leader() && (self.is_disk_full || self.is_disk_stalled()) {
             // Without a healthy follower, this node remains the best leader.
@@ -323,6 +330,9 @@ impl Consensus {
         for entry in &entries {
             self.applied_index = entry.index;
             if let Payload::Membership(membership) = Payload::decode(&entry.payload)? {
+                if !membership.keys().eq(self.membership.keys()) {
+                    self.member_change_index = entry.index;
+                }
                 self.apply_membership(membership);
             }
         }

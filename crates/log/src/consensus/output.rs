@@ -56,6 +56,7 @@ impl Consensus {
             self.push_write(DiskWrite::SetSoleCopy(is_sole_copy), PendingWrite::default());
         }
         let commit_index = self.raft.raft_log.committed;
+        self.written_commit_index = commit_index;
         self.push_write(DiskWrite::Append { previous, entries, commit_index }, pending_write);
     }
 
