@@ -5,14 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
-import pytest
 
 from harness import Cluster
 
-XFAIL_REASON = (
-    "other: While clients of a database or role with a CONNECTION LIMIT keep logging in on another compute node, "
-    "an unprivileged owner's DROP DATABASE ... WITH (FORCE) fails with 42501."
-)
 OWNER = {"user": "shop_owner", "password": "shop_owner"}
 CLIENT_COUNT = 2
 TRIAL_COUNT = 5
@@ -44,7 +39,6 @@ def check_drops(start_cluster, connection_limit: int) -> None:
         drop_during_logins(cluster, connection_limit)
 
 
-@pytest.mark.xfail(strict=False, reason=XFAIL_REASON)
 def test_database_with_connection_limit(start_cluster) -> None:
     check_drops(start_cluster, 50)
 

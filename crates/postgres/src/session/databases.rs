@@ -94,15 +94,23 @@ pub unsafe fn close_sessions(database: Oid, is_forced: bool) {
 pub unsafe fn check_termination_privilege(database: Oid, role: Oid) -> Vec<SessionInfo> {
     let deadline = Instant::now() + SESSION_EXIT_TIMEOUT;
     let is_peer = |session: &SessionInfo| session.role_oid == get_state().peer_role_oid.load(Ordering::SeqCst);
+    // Another node's login, as for a CONNECTION LIMIT, may be waiting for the caller's lock. It has run nothing.
+    let is_protected = |session: &&SessionInfo| !is_peer(session) || is_in_database(session.backend_pid, database);
     loop {
         let sessions = list_other_sessions(database);
+        let protected = Vec::from_iter(sessions.iter().filter(is_protected));
         // Another node's DDL leaves a superuser's session behind, until its idle timeout.
-        if pg_sys::superuser_arg(role) || !sessions.iter().any(is_peer) || Instant::now() > deadline {
-            sessions.iter().for_each(|session| check_signal_privilege(role, session.role_oid, &TERMINATE_ERROR_TEXT));
+        if pg_sys::superuser_arg(role) || !protected.iter().copied().any(is_peer) || Instant::now() > deadline {
+            protected.iter().for_each(|session| check_signal_privilege(role, session.role_oid, &TERMINATE_ERROR_TEXT));
             return sessions;
         }
         wait_for_latch(POLL_INTERVAL);
     }
+}
+
+/// A backend enters its database once it has got the lock on it.
+unsafe fn is_in_database(pid: i32, database: Oid) -> bool {
+    pg_sys::BackendPidGetProc(pid).as_ref().is_some_and(|process| process.databaseId == database)
 }
 
 pub unsafe fn is_owner(database: Oid) -> bool {
@@ -164,12 +172,10 @@ unsafe fn wait_for_session_exits(database: Oid, description: &str, count_session
 
 /// Returns once the idle pooled backends of `database` have exited. After a timeout, PostgreSQL reports those left.
 pub unsafe fn terminate_idle_backends(database: Oid) {
-    let is_in_database =
-        |pid| pg_sys::BackendPidGetProc(pid).as_ref().is_some_and(|process| process.databaseId == database);
     let deadline = Instant::now() + SESSION_EXIT_TIMEOUT;
     while Instant::now() < deadline {
         let idle_backends =
-            iter_backends().filter(|&(pid, session_number)| session_number.is_none() && is_in_database(pid));
+            iter_backends().filter(|&(pid, session_number)| session_number.is_none() && is_in_database(pid, database));
         if idle_backends.filter(|&(pid, _)| libc::kill(pid, libc::SIGTERM) == 0).count() == 0 {
             return;
         }
