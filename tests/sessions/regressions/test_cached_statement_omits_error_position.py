@@ -1,7 +1,5 @@
 """The lock timeout error of a recurring statement must have the position of the locked table's name."""
 
-import pytest
-
 from harness.notifications import connect_client, run_checked
 from harness.stock_postgres import run_stock_postgres
 from harness.wire import build_query, parse_error
@@ -28,12 +26,6 @@ def check_error_position(url: str) -> None:
             run_checked(holder, "ROLLBACK")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(KeyError, match="'P'"),
-    reason="other: If a statement from the statement cache exceeds `lock_timeout` on a table lock, its error lacks the "
-    "position of the table's name.",
-)
 def test_error_has_position(start_cluster) -> None:
     check_error_position(start_cluster(computes=1).get_postgres_url())
 

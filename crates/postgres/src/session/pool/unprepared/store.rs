@@ -113,9 +113,10 @@ pub unsafe fn lock_and_validate(key: &[u8], is_match: impl Fn(&Entry) -> bool) -
     let mut lock_count = 0;
     let is_valid = pg_sys::SearchPathMatchesCurrentEnvironment((*entry.source).search_path)
         && locks.clone().all(|&(table, mode)| {
-            pg_sys::LockRelationOid(table, mode);
-            lock_count += 1;
-            executor::get_catalog_version() == environment.catalog_version
+            // A new analysis does the waiting, because its errors have the position of the table's name.
+            let is_locked = pg_sys::ConditionalLockRelationOid(table, mode);
+            lock_count += usize::from(is_locked);
+            is_locked && executor::get_catalog_version() == environment.catalog_version
         })
         && (*entry.source).is_valid
         && entry.get_generic_plan().is_none_or(|generic| (*generic.plan).is_valid);
