@@ -32,11 +32,10 @@ pub unsafe fn get_past_lsn() -> Option<Lsn> {
 }
 
 /// Returns whether a READ COMMITTED query that is planned now may run under a snapshot from before a schema change. A function
-/// keeps its plans, and an enclosing query or an open cursor can call it under any snapshot of the transaction.
+/// keeps its plans, whoever calls it first, and an open cursor can call it under any snapshot of the transaction.
 #[inline]
-pub unsafe fn may_plan_for_past_statement() -> bool {
-    let lsn = if snapshot::QUERY_DEPTH.get() > 0 { epochs::find_first_lsn() } else { snapshot::find_active_position() };
-    lsn.is_some_and(|lsn| lsn < crate::ddl::get_schema_lsn())
+pub fn may_plan_for_past_statement() -> bool {
+    epochs::find_first_lsn().is_some_and(|lsn| lsn < crate::ddl::get_schema_lsn())
 }
 
 /// Returns the storage that a table or a complete index had at `lsn`.
