@@ -20,7 +20,7 @@ use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::transaction::StorageTransaction;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
-use crate::transaction::catalog::{FIRST_USER_OID, freshness, index_storage, local_snapshots, progress};
+use crate::transaction::catalog::{FIRST_USER_OID, freshness, local_snapshots, progress};
 use crate::transaction::waits::epochs::{self, Epoch};
 use crate::transaction::waits::queue_waits;
 use crate::transaction::{self, first_statement, lock_releases, parallel, past, speculation};
@@ -450,13 +450,10 @@ pub fn get_fixed_lsn() -> Option<Lsn> {
     settings::get_read_lsn().or(POSITIONS.borrow().transaction_lsn)
 }
 
-/// Raises an error if the table or index was created, truncated or rewritten above `lsn`, or if the index has no storage.
+/// Raises an error if the table or index was created, truncated or rewritten above `lsn`.
 pub unsafe fn check_existence(relation: pg_sys::Relation, lsn: Lsn) {
     if !past::exists_at(relation, lsn) {
         raise_missing_storage(relation, lsn);
-    }
-    if !(*relation).rd_index.is_null() {
-        index_storage::check_index_storage(relation);
     }
 }
 

@@ -14,6 +14,7 @@ mod point_scan;
 mod projection;
 mod reverse_entries;
 mod scan;
+mod storage_check;
 mod verification;
 mod violation;
 mod write;
@@ -31,6 +32,7 @@ pub use self::online::{has_interrupted_build, resume_job, skip_validation, write
 pub use self::point_scan::{install_point_scan, is_point_scan};
 pub use self::projection::KeyProjection;
 pub use self::scan::{FetchDescriptor, fetch_row, get_slot_scan};
+pub use self::storage_check::check_index_storage;
 pub use self::verification::verify_index;
 pub use self::violation::{find_relation_oid, insert_unique_key, raise_deferred_violation};
 pub use self::write::{delete_entries, skip_insertions, try_update_entries};

@@ -182,7 +182,9 @@ impl SlotScan {
             snapshot::resolve_for_storage(table, self.layout.id, snapshot)
         });
         if let Some(index) = &self.index {
-            snapshot::check_existence(relation::open_relation(index.oid).as_ptr(), reader.snapshot.lsn);
+            let index = relation::open_relation(index.oid);
+            snapshot::check_existence(index.as_ptr(), reader.snapshot.lsn);
+            crate::access::index::check_index_storage(index.as_ptr());
         }
         snapshot::check_single_versions(hints.node, self.layout.id, reader.snapshot, |hidden_keys| {
             self.index.is_some()

@@ -84,6 +84,7 @@ impl InvertedScan {
         let (table_id, index_id) = (self.layout.id, self.layout.get_index((*self.index).rd_id).id);
         let snapshot = snapshot::resolve_for_storage(scan.rs_rd, table_id, scan.rs_snapshot);
         snapshot::check_existence(self.index, snapshot.lsn);
+        crate::access::index::check_index_storage(self.index);
         let node = slot::as_row_slot(slot).map_or(std::ptr::null_mut(), |slot| slot.hints.node);
         snapshot::check_single_versions(node, table_id, snapshot, |_| true);
         let create_search = |lsn| Search::new(self.query.clone(), index_id, Snapshot { lsn, ..snapshot });
