@@ -61,7 +61,7 @@ impl FastPath {
         match request {
             Request::StartLocks(request) if request.targets.is_empty() => Some(Self::BackgroundChecks),
             Request::StartLocks(_) => Some(Self::BackgroundLocks),
-            Request::Files(FileRequest::Begin(_)) => Some(Self::BulkLoad),
+            Request::Files(FileRequest::Begin { .. }) => Some(Self::BulkLoad),
             Request::WriteIntent(_) => Some(Self::Intent),
             Request::Lock(request) if request.targets.len() > 1 => Some(Self::LockBatch),
             Request::CreateSharedScan { .. } => Some(Self::ParallelScan),

@@ -41,4 +41,7 @@ pub use read::{
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
 pub use store::ColumnStore;
 pub use table_files::TableFiles;
-pub use write::{DataFileWriter, MemoryFileWriter, Upload, WriterOptions, write_delete_file};
+pub use write::{
+    COLUMN_WRITER_BYTES, DataFileWriter, ENCODED_ROW_COPY_COUNT, MemoryFileWriter, Upload, WriterOptions,
+    write_delete_file,
+};

@@ -17,8 +17,10 @@ use crate::cold::ColdRead;
 use crate::server::Server;
 use crate::store::{DiskAccess, Entry, KeyRead, Lookup, RowCacheWriter, ScanBounds, View};
 
-/// A reply to `GetChanges` ends with the row that reaches this size.
-const MAX_CHANGES_BYTES: usize = 4 * 1024 * 1024;
+/// Bounds the replies to `GetChanges` that other threads are building. Each is then copied to its connection's queue.
+static CHANGES_KIB_PERMITS: Semaphore = Semaphore::const_new(16 << 10);
+/// A reply without those permits, or for a congested connection, ends with the row that reaches this size.
+const UNBUDGETED_CHANGES_BYTES: usize = 32 << 10;
 /// A larger request is executed on another thread, so that it does not delay its connection's other requests.
 const MAX_INLINE_KEY_COUNT: usize = 256;
 const MAX_INLINE_ROW_BYTES: usize = 1024 * 1024;
@@ -200,16 +202,28 @@ impl Server {
         let view = self.store.get_view();
         let is_bounded = request.base_lsn.is_none() || request.range.get_single_shard().is_some();
         if request.max_count <= MAX_INLINE_CHANGE_COUNT && is_bounded {
-            match self.get_changes(&view, &request, DiskAccess::NonBlocking) {
+            match self.get_changes(&view, &request, DiskAccess::NonBlocking, request.get_max_reply_bytes()) {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
                 result => return responder.send(result),
             }
         }
-        let scan = move |server: &Self| server.get_changes(&view, &request, DiskAccess::Blocking);
-        self.spawn_disk_read(scan, |result| responder.send(result));
+        let size_kib = (request.get_max_reply_bytes() >> 10) as u32;
+        let permit = CHANGES_KIB_PERMITS.try_acquire_many(size_kib).ok().filter(|_| !responder.is_congested());
+        let max_bytes = if permit.is_some() { request.get_max_reply_bytes() } else { UNBUDGETED_CHANGES_BYTES };
+        let scan = move |server: &Self| server.get_changes(&view, &request, DiskAccess::Blocking, max_bytes);
+        self.spawn_disk_read(scan, |result| {
+            responder.send(result);
+            drop(permit);
+        });
     }
 
-    fn get_changes(&self, view: &View, request: &GetChanges, disk_access: DiskAccess) -> Result<Changes> {
+    fn get_changes(
+        &self,
+        view: &View,
+        request: &GetChanges,
+        disk_access: DiskAccess,
+        max_bytes: usize,
+    ) -> Result<Changes> {
         let GetChanges { table, shards, lsn, tiered_lsn, direction, .. } = *request;
         self.check_attachment_loaded(view, table)?;
         let horizon = view.get_table_horizon(table, &shards)?;
@@ -225,7 +239,7 @@ impl Server {
         let mut change_count = 0;
         let mut has_deletions = false;
         let mut push_change = |Entry { key, lsn, row }: Entry<'_>| {
-            if change_count >= request.max_count.max(1) || changes.get_byte_count() >= MAX_CHANGES_BYTES {
+            if change_count >= request.max_count.max(1) || changes.get_byte_count() >= max_bytes {
                 return ControlFlow::Break(());
             }
             change_count += 1;

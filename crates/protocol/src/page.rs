@@ -70,7 +70,24 @@ pub struct GetChanges {
     /// reply then has no deletion at or below it, and none at all if its base is 0.
     pub tiered_lsn: Option<Lsn>,
     pub direction: Direction,
+    /// Also limits the reply's size: see [`Self::get_max_reply_bytes`].
     pub max_count: u32,
+}
+
+/// The size at which a reply to a `GetChanges` of few changes ends.
+pub const MIN_CHANGES_BYTES: usize = 128 << 10;
+const BYTES_PER_CHANGE: usize = 128;
+
+impl GetChanges {
+    /// The reply ends with the change that reaches this size, or earlier if the server is short of memory.
+    pub fn get_max_reply_bytes(&self) -> usize {
+        (self.max_count as usize * BYTES_PER_CHANGE).max(MIN_CHANGES_BYTES)
+    }
+
+    /// Returns the highest `max_count` whose reply ends at `reply_bytes`, which is at least `MIN_CHANGES_BYTES`.
+    pub fn count_changes_within(reply_bytes: usize) -> u32 {
+        (reply_bytes / BYTES_PER_CHANGE) as u32
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

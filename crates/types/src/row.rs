@@ -10,6 +10,8 @@ use crate::{Lsn, Result, error, varint};
 
 /// The longest row that a transaction may write.
 pub const MAX_ROW_BYTES: usize = 256 * 1024 * 1024;
+/// Whether a larger row is accepted depends on the nodes' memory budgets.
+pub const MAX_UNCHECKED_ROW_BYTES: usize = 16 * 1024 * 1024;
 
 const TAG_NULL: u8 = 0;
 /// Tags 1 to 8 are followed by that many bytes of a little-endian two's complement integer.

@@ -48,6 +48,8 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
     create_private_directory(&node.data_directory)?;
+    // The system's directory may be in memory, where a file that a scan spills would exceed the budget.
+    let _ = tempfile::env::override_temp_dir(&node.data_directory);
     // The log's writer takes the same lock, also in a restore.
     let _directory_lock = match node.role {
         Role::Log => None,

@@ -12,7 +12,7 @@ use crate::WaitPolicy;
 use crate::request::{LockRequest, Reply};
 
 /// Enough to overlap building an intent with the network and with the log's disks.
-const MAX_UNCONFIRMED_INTENTS: usize = 4;
+pub(super) const MAX_UNCONFIRMED_INTENTS: usize = 4;
 
 type Task<T> = AbortOnDropHandle<Result<T>>;
 
@@ -68,13 +68,17 @@ impl Channel {
 
     /// A failure is reported by a later intent or by the commit.
     pub(super) async fn write_intent(&mut self, writes: WriteBatch, changes: bytes::Bytes) -> Result<Reply> {
+        let permit = self.take_write_permit();
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.background.wait_for_intents(MAX_UNCONFIRMED_INTENTS - 1).await?;
         transaction.is_submitted = true;
         let intent = Intent { transaction: transaction.id, index: transaction.intent_count, writes, changes };
         transaction.intent_count += 1;
         let log = client.0.log.clone();
-        let mut submission = Box::pin(async move { log.submit(Record::Intent(intent)).await.map(drop) });
+        let mut submission = Box::pin(async move {
+            let _permit = permit;
+            log.submit(Record::Intent(intent)).await.map(drop)
+        });
         // The first poll sends the record, so intents arrive in order. The log makes a premature one retry.
         match futures::poll!(&mut submission) {
             Poll::Ready(outcome) => outcome?,

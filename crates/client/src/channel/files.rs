@@ -3,14 +3,15 @@
 //! The caller's next rows, the encoding of one file and the sending of the previous one overlap.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
-use waterline_columnar::{DataFile, MemoryFileWriter};
+use waterline_columnar::{COLUMN_WRITER_BYTES, DataFile, MemoryFileWriter};
 use waterline_protocol::ClusterConfig;
 use waterline_types::job::FileBlock;
 use waterline_types::{
@@ -26,24 +27,34 @@ use crate::{Client, ScanOptions};
 const MAX_UNCONFIRMED_BLOCKS: usize = 4;
 const BLOCK_BYTES: usize = 256 << 10;
 /// The transactions of one process that encode at once. Each holds up to three files in memory.
-const MAX_ENCODER_COUNT: usize = 8;
+const MAX_ENCODER_COUNT: u64 = 8;
 const ADMISSION_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const CONCURRENT_SCAN_COUNT: usize = 16;
 
 pub(crate) struct FileLimits {
-    encoder_permits: Semaphore,
+    /// One for each KiB of column writers.
+    encoder_permits: Arc<Semaphore>,
+    capacity_kib: u64,
     file_bytes: u64,
     /// How long a file waits for room in the log while the watermark does not advance.
     stall_timeout: Duration,
 }
 
 impl FileLimits {
-    pub fn new(config: &ClusterConfig) -> Self {
+    pub fn new(config: &ClusterConfig, capacity_bytes: u64) -> Self {
+        let capacity_kib = (capacity_bytes >> 10).max(MAX_ENCODER_COUNT);
         Self {
-            encoder_permits: Semaphore::new(MAX_ENCODER_COUNT),
+            encoder_permits: Arc::new(Semaphore::new(capacity_kib as usize)),
+            capacity_kib,
             file_bytes: config.get_job_file_bytes(),
             stall_timeout: Duration::from_millis(config.settings.retry_timeout_ms),
         }
+    }
+
+    async fn reserve_encoder(&self, column_count: usize) -> OwnedSemaphorePermit {
+        let size_bytes = (column_count * COLUMN_WRITER_BYTES) as u64;
+        let size_kib = (size_bytes >> 10).clamp(self.capacity_kib / MAX_ENCODER_COUNT, self.capacity_kib);
+        self.encoder_permits.clone().acquire_many_owned(size_kib as u32).await.expect("the semaphore is never closed")
     }
 }
 
@@ -58,7 +69,7 @@ impl Channel {
     pub(super) async fn execute_file_request(&mut self, request: FileRequest) -> Result<Reply> {
         let (rows, is_last) = match request {
             FileRequest::ListEmptyTables(tables) => return self.list_empty_tables(tables).await.map(Reply::Tables),
-            FileRequest::Begin(descriptors) => return self.begin_transfer(descriptors).await,
+            FileRequest::Begin { descriptors, tables } => return self.begin_transfer(descriptors, &tables).await,
             FileRequest::IndexBuild(request) => return self.execute_index_build_request(request).await,
             FileRequest::Append(rows) => (rows, false),
             FileRequest::Finish(rows) => (rows, true),
@@ -103,15 +114,19 @@ impl Channel {
         Ok(tables)
     }
 
-    async fn begin_transfer(&mut self, descriptors: Vec<TableDescriptor>) -> Result<Reply> {
+    async fn begin_transfer(&mut self, descriptors: Vec<TableDescriptor>, tables: &[TableId]) -> Result<Reply> {
         let mut control = self.client.fetch_control_state().await?;
         let position = (&control).into();
         descriptors.into_iter().for_each(|descriptor| control.put_table(descriptor));
+        // The caller keeps its rows while it waits.
+        let column_count =
+            tables.iter().filter_map(|id| Some(control.tables.get(id)?.columns.len())).max().unwrap_or(0);
+        let permit = self.client.0.file_limits.reserve_encoder(column_count).await;
         let runtime = self.cursors.runtime.clone();
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.is_submitted = true;
         let (rows, receiver) = mpsc::channel(2);
-        let task = runtime.spawn(run_transfer(client.clone(), transaction.id, control, receiver));
+        let task = runtime.spawn(run_transfer(client.clone(), transaction.id, control, receiver, permit));
         transaction.background.files = Some(FileTransfer { rows, task: AbortOnDropHandle::new(task) });
         Ok(Reply::Position(position))
     }
@@ -122,9 +137,9 @@ async fn run_transfer(
     transaction: TransactionId,
     control: ControlState,
     rows: mpsc::Receiver<WriteBatch>,
+    _permit: OwnedSemaphorePermit,
 ) -> Result<u32> {
     let limits = &client.0.file_limits;
-    let _permit = limits.encoder_permits.acquire().await;
     let (sender, mut files) = mpsc::channel(1);
     let encoder = AbortOnDropHandle::new(tokio::spawn(encode_files(control, limits.file_bytes, rows, sender)));
     let mut block_count = 0;

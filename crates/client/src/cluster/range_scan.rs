@@ -12,11 +12,12 @@ use futures::stream::BoxStream;
 use tokio::sync::OwnedSemaphorePermit;
 use waterline_columnar::{OrderedScanOptions, Projection, SortedRows};
 use waterline_protocol::change_batch::{Change, ChangeBatch};
-use waterline_protocol::page::GetChanges;
+use waterline_protocol::page::{GetChanges, MIN_CHANGES_BYTES};
 use waterline_transaction::row_batch::RowBatchBuilder;
 use waterline_types::{Error, ErrorKind, KeyRange, Lsn, Result, ShardSet};
 
 use super::reads::{MAX_CHANGES_PER_REQUEST, get_range_shards};
+use super::scan_limits::compute_scan_weight;
 use super::{Client, SnapshotGuard};
 use crate::fast_path::FastPath;
 use crate::request::ScanSpec;
@@ -27,6 +28,10 @@ const MAX_BATCH_BYTES: usize = 1024 * 1024;
 /// A scan with smaller batches keeps its buffers without a permit.
 const MIN_BUDGETED_BATCH_BYTES: usize = 64 * 1024;
 const DEFAULT_FIRST_BATCH_ROWS: u32 = 1024;
+/// A scan that expects at most this many rows reads its first batch from column files without a permit.
+const MAX_SHORT_SCAN_ROWS: u32 = 256;
+/// With more page servers, a scan requests less from each.
+const FULL_PAGE_SERVER_COUNT: usize = 2;
 /// A scan of at least this many tiered rows reads them from the column files even if they are hot.
 const LARGE_SCAN_ROWS: u64 = 100_000;
 
@@ -46,6 +51,11 @@ pub(crate) struct RangeScan {
     /// Holds the position of the column files, which may be below the scan's.
     view_guard: Option<SnapshotGuard>,
     buffer_permit: Option<OwnedSemaphorePermit>,
+    /// Lets a scan without `buffer_permit` read column files for the current batch.
+    cold_permit: Option<OwnedSemaphorePermit>,
+    /// The size of a permit for the open column files, or 0 if the range has none.
+    cold_weight: u32,
+    is_short: bool,
     has_released_buffers: bool,
     /// Whether B is the watermark by choice, so that the page servers may hold the rows too.
     prefers_column_files: bool,
@@ -101,6 +111,9 @@ impl RangeScan {
             cold_index: 0,
             view_guard: None,
             buffer_permit: None,
+            cold_permit: None,
+            cold_weight: 0,
+            is_short: shards != ShardSet::ALL || row_count_hint.is_some_and(|count| count <= MAX_SHORT_SCAN_ROWS),
             has_released_buffers: false,
             prefers_column_files: base_lsn.is_some(),
             store_error: None,
@@ -129,23 +142,44 @@ impl RangeScan {
 
     /// Returns the next rows. The batch is empty only if the scan is complete.
     pub async fn read_batch(&mut self) -> Result<RowBatch> {
-        let batch = match self.merge_batch().await {
+        let result = match self.merge_batch().await {
             Err(error) if error.kind == ErrorKind::ObjectStore && self.prefers_column_files => {
                 (self.prefers_column_files, self.store_error, self.request.base_lsn) = (false, Some(error), None);
                 self.release_buffers();
-                self.merge_batch().await?
+                self.cold_permit = None;
+                self.merge_batch().await
             }
-            result => result?,
+            result => result,
         };
+        let cold_permit = self.cold_permit.take();
+        let batch = result?;
+        if cold_permit.is_some() {
+            self.client.0.scan_limits.count_cold_batch();
+        }
         self.last_key = batch.get_last_row().map(|row| row.key.to_vec()).or(self.last_key.take());
-        self.has_released_buffers = false;
-        if self.buffer_permit.is_none() && batch.as_bytes().len() >= MIN_BUDGETED_BATCH_BYTES && !self.is_complete() {
-            self.buffer_permit = self.client.get_column_store().get_reader().try_reserve_open_scan();
-            if self.buffer_permit.is_none() {
-                self.release_buffers();
-            }
+        (self.has_released_buffers, self.is_short) = (false, false);
+        let needs_permit = cold_permit.is_some() || batch.as_bytes().len() >= MIN_BUDGETED_BATCH_BYTES;
+        if needs_permit && !self.is_complete() && !self.try_reserve_buffers() {
+            self.release_buffers();
         }
         Ok(batch)
+    }
+
+    /// Returns whether the scan has a `buffer_permit` of its current weight.
+    fn try_reserve_buffers(&mut self) -> bool {
+        let weight = self.cold_weight.max(1);
+        self.buffer_permit.take_if(|permit| permit.num_permits() < weight as usize);
+        if self.buffer_permit.is_none() {
+            self.buffer_permit = self.client.0.scan_limits.try_reserve_buffers(weight);
+        }
+        self.buffer_permit.is_some()
+    }
+
+    fn can_read_column_files(&mut self, batch_bytes: usize) -> bool {
+        self.cold_weight == 0
+            || self.cold_permit.is_some()
+            || self.is_short && self.cold_weight == 1 && batch_bytes < MIN_BUDGETED_BATCH_BYTES
+            || self.try_reserve_buffers()
     }
 
     async fn merge_batch(&mut self) -> Result<RowBatch> {
@@ -153,7 +187,20 @@ impl RangeScan {
         let mut row_count = 0;
         while row_count < self.batch_rows && builder.get_byte_count() < MAX_BATCH_BYTES {
             if self.changes.is_empty() && self.has_more_changes {
+                let is_large = builder.get_byte_count() >= MIN_BUDGETED_BATCH_BYTES;
+                if is_large && self.cold_permit.is_none() && !self.try_reserve_buffers() {
+                    break;
+                }
                 self.fetch_changes().await?;
+            }
+            let needs_cold_rows = !self.has_cold_rows() && matches!(self.cold_source, ColdSource::Open(_));
+            if needs_cold_rows && !self.can_read_column_files(builder.get_byte_count()) {
+                if row_count > 0 {
+                    break;
+                }
+                self.release_buffers();
+                self.cold_permit = Some(self.client.0.scan_limits.reserve_cold_batch(self.cold_weight).await?);
+                continue;
             }
             while !self.has_cold_rows()
                 && let ColdSource::Open(stream) = &mut self.cold_source
@@ -222,15 +269,26 @@ impl RangeScan {
 
     /// Reads the next page of changes. Every key before the page has been consumed from both sources.
     async fn fetch_changes(&mut self) -> Result<()> {
+        let client = self.client.clone();
+        let server_count = if self.request.shards == ShardSet::ALL { client.0.router.count_servers() } else { 1 };
         // Pages grow even if they hold only deletions, which add no row to a batch.
-        self.request.max_count = self.batch_rows.max(4 * self.request.max_count).min(MAX_CHANGES_PER_REQUEST);
+        let max_count = self.batch_rows.max(4 * self.request.max_count);
+        let total_count = MAX_CHANGES_PER_REQUEST * FULL_PAGE_SERVER_COUNT as u32;
+        let small_count = GetChanges::count_changes_within(MIN_CHANGES_BYTES);
+        let is_budgeted = self.buffer_permit.is_some() || max_count > small_count && self.try_reserve_buffers();
+        let count_limit =
+            if is_budgeted { total_count / server_count.max(FULL_PAGE_SERVER_COUNT) as u32 } else { small_count };
+        self.request.max_count = max_count.min(count_limit);
         let remaining_range = self.request.range.clone();
         loop {
             if self.request.base_lsn == Some(self.request.lsn) {
                 self.has_more_changes = false;
                 break;
             }
-            match self.client.read_changes(&mut self.request).await {
+            let permit = if is_budgeted { None } else { Some(client.0.scan_limits.reserve_pages(server_count).await) };
+            let result = client.read_changes(&mut self.request).await;
+            drop(permit);
+            match result {
                 Ok(page) => {
                     // Spares the load of a manifest, which fails in an outage of the object store.
                     if page.lacks_cold_rows && self.client.get_column_store().get_watermark() < page.base_lsn {
@@ -266,9 +324,11 @@ impl RangeScan {
                 let store = self.client.get_column_store();
                 store.get_outage_limit().run_read(store.advance_to(base_lsn)).await?;
                 let view = store.view_at(lsn).await?.with_max_commit_lsn(base_lsn);
-                if let Some(error) = self.store_error.take_if(|_| view.has_rows_in_range(table, &key_range)) {
+                let file_count = view.count_merged_files(table, &key_range);
+                if let Some(error) = self.store_error.take_if(|_| file_count > 0) {
                     return Err(error);
                 }
+                self.cold_weight = if file_count > 0 { compute_scan_weight(file_count) } else { 0 };
                 self.view_guard = Some(self.client.hold_snapshot(view.get_lsn()));
                 ColdSource::Open(
                     view.scan_sorted_rows(table, OrderedScanOptions { key_range, ..self.cold_options.clone() }),

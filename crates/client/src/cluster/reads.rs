@@ -10,6 +10,8 @@ use waterline_types::{Direction, ErrorKind, KeyRange, Lsn, Result, RowVersion, S
 use super::{Client, Target};
 
 pub(super) const MAX_CHANGES_PER_REQUEST: u32 = 8192;
+/// A read of this many keys needs no permit, whatever the size of their rows.
+const MAX_SHORT_READ_KEY_COUNT: usize = 16;
 
 impl Client {
     /// Returns the live version of each key at `lsn`.
@@ -21,20 +23,37 @@ impl Client {
         Ok(versions)
     }
 
-    /// Like `read_rows` for as many leading keys as fit in one reply of each page server, and at least one.
+    /// Like `read_rows` for as many leading keys as fit in the process's budget and in one reply of each page server, and at least one.
     pub(crate) async fn read_leading_rows(
         &self,
         table: TableId,
         keys: &[Bytes],
         lsn: Lsn,
     ) -> Result<Vec<Option<RowVersion>>> {
-        let versions = self.fetch_rows(table, keys, lsn).await?;
+        let versions = if keys.len() <= MAX_SHORT_READ_KEY_COUNT {
+            self.fetch_rows(table, keys, lsn).await?
+        } else {
+            Box::pin(self.fetch_rows_within_budget(table, keys, lsn)).await?
+        };
         if let Some(cache) = &self.0.row_cache {
             for (key, version) in keys.iter().zip(&versions).filter_map(|(key, version)| Some((key, version.as_ref()?)))
             {
                 cache.insert_read(table, key, version.lsn, &version.row, lsn);
             }
         }
+        Ok(versions)
+    }
+
+    async fn fetch_rows_within_budget(
+        &self,
+        table: TableId,
+        keys: &[Bytes],
+        lsn: Lsn,
+    ) -> Result<Vec<Option<RowVersion>>> {
+        let (key_count, _permit) = self.0.scan_limits.reserve_key_read(table, keys.len()).await;
+        let versions = self.fetch_rows(table, &keys[..key_count], lsn).await?;
+        let byte_count: usize = versions.iter().flatten().map(|version| version.row.len()).sum();
+        self.0.scan_limits.record_row_size(table, byte_count / versions.len());
         Ok(versions)
     }
 

@@ -96,9 +96,7 @@ impl Selection {
         direction: Direction,
     ) -> Result<Option<Block>> {
         let columns = self.choose_columns(group, Output::Rows);
-        let key_pages = group.page_index.find_pages(group.get_key_column(), unread_rows);
-        let key_page = if direction == Direction::Forward { key_pages.start } else { key_pages.end - 1 };
-        let page_rows = group.get_key_page_rows(key_page..key_page + 1);
+        let (key_page, page_rows) = group.find_first_key_page(unread_rows, direction);
         let (mut pages, deleted_positions) = try_join(
             group.load_key_pages(&[key_page], &columns),
             self.view.read_deleted_positions(group.file.name, &[group.to_positions(&page_rows)]),

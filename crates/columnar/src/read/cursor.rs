@@ -11,10 +11,11 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, Result};
 
-use super::block::{Output, Selection, remove_rows_through};
+use super::block::{MAX_BLOCK_BYTES, Output, Selection, remove_rows_through};
 use super::packed_rows::{PackedRows, SortedRows};
 use super::row_group::{Access, RowGroupReader};
 use super::scan::{flatten_task_result, may_match};
+use super::spill::MergeBudget;
 use crate::format::directory::Directory;
 use crate::{ColumnRange, DataFile};
 
@@ -31,9 +32,11 @@ const UNBUDGETED_READ_BYTES: u64 = 512 << 10;
 const MIN_BLOCK_BYTES: u64 = 256 << 10;
 pub(super) const MAX_READ_BYTES: u64 = 4 << 20;
 const MAX_PREFETCH_COUNT: u64 = 8;
+/// A cursor with a smaller share of its merge's budget has no room for decoders or whole pages. See [`MergeBudget`].
+const MIN_STREAMING_BUDGET_BYTES: u64 = 2 << 20;
 
 /// In scan order. Those that a task has not decoded are decoded when they are reached.
-type BlockQueue = Box<dyn Iterator<Item = Result<PackedRows>> + Send>;
+pub(super) type BlockQueue = Box<dyn Iterator<Item = Result<PackedRows>> + Send>;
 
 /// What all cursors of a scan share.
 pub(super) struct CursorPlan {
@@ -43,6 +46,7 @@ pub(super) struct CursorPlan {
     pub is_long: bool,
     /// The caller accounts for the memory of the reads.
     pub has_own_budget: bool,
+    pub budget: MergeBudget,
 }
 
 /// The visible rows of one file, in scan order.
@@ -55,6 +59,8 @@ pub(super) struct Cursor {
     unread_rows: Range<usize>,
     read_count: usize,
     max_read_bytes: u64,
+    /// The size of the blocks to which the cursor's reads may be spilled.
+    spilled_block_bytes: Option<u64>,
     prefetches: VecDeque<(AbortOnDropHandle<Result<BlockQueue>>, Option<OwnedSemaphorePermit>)>,
     blocks: BlockQueue,
     blocks_permit: Option<OwnedSemaphorePermit>,
@@ -72,6 +78,7 @@ impl Cursor {
             unread_rows: 0..0,
             read_count: 0,
             max_read_bytes: MAX_READ_BYTES,
+            spilled_block_bytes: None,
             prefetches: VecDeque::new(),
             blocks: Box::new(std::iter::empty()),
             blocks_permit: None,
@@ -106,15 +113,14 @@ impl Cursor {
         let prefetch_count =
             if self.plan.is_long { budget_bytes.div_ceil(MAX_READ_BYTES).clamp(1, MAX_PREFETCH_COUNT) } else { 1 };
         self.max_read_bytes = (budget_bytes / prefetch_count).min(MAX_READ_BYTES);
+        self.spilled_block_bytes = (budget_bytes < MIN_STREAMING_BUDGET_BYTES).then_some(budget_bytes / 2);
         while self.buffer.is_none() {
             if let Some(packed) = self.blocks.next().transpose()? {
                 self.buffer = (!packed.rows.is_empty()).then(|| (Arc::new(packed), 0));
             } else if self.read_count < CACHED_READ_COUNT && !self.plan.is_long {
                 let Some(group) = self.open_unread_rows(Access::Lookup).await? else { break };
-                let block =
-                    self.plan.selection.read_key_page(&group, &mut self.unread_rows, self.plan.direction).await?;
-                let packed = block.map(|block| block.pack_rows(&self.plan.ranges, self.plan.direction));
-                self.blocks = Box::new(packed.into_iter());
+                self.blocks = Box::new(std::iter::empty());
+                self.blocks = self.read_key_page(&group).await?;
             } else {
                 self.blocks = Box::new(std::iter::empty());
                 self.blocks_permit = None;
@@ -126,6 +132,24 @@ impl Cursor {
             }
         }
         Ok(())
+    }
+
+    async fn read_key_page(&mut self, group: &RowGroupReader) -> Result<BlockQueue> {
+        let CursorPlan { selection, direction, ranges, budget, .. } = &*self.plan;
+        let _permit = match self.spilled_block_bytes {
+            Some(_) => {
+                let (_, page_rows) = group.find_first_key_page(&self.unread_rows, *direction);
+                let page_bytes = page_rows.len() as u64 * group.estimate_row_bytes();
+                Some(budget.reserve_read(page_bytes.min(MAX_BLOCK_BYTES)).await)
+            }
+            None => None,
+        };
+        let block = selection.read_key_page(group, &mut self.unread_rows, *direction).await?;
+        let packed = block.map(|block| block.pack_rows(ranges, *direction)).transpose()?;
+        match self.spilled_block_bytes {
+            Some(block_bytes) => budget.store_blocks(&group.reader, packed.into_iter().collect(), block_bytes),
+            None => Ok(Box::new(packed.into_iter().map(Ok))),
+        }
     }
 
     /// Starts reading the next rows in the background, until `prefetch_count` reads are in flight, the file ends or the
@@ -145,6 +169,7 @@ impl Cursor {
             let growing_row_count = MIN_READ_ROW_COUNT << self.read_count.saturating_sub(CACHED_READ_COUNT).min(8);
             let Some(group) = self.open_unread_rows(Access::Scan).await? else { break };
             let max_row_count = match plan.direction {
+                _ if self.spilled_block_bytes.is_some() => group.count_rows_within(MAX_BLOCK_BYTES),
                 Direction::Backward => MIN_READ_ROW_COUNT.min(group.count_rows_within(MAX_BACKWARD_DECODED_BYTES)),
                 Direction::Forward if prefetch_count > 1 => LONG_SCAN_READ_ROW_COUNT,
                 Direction::Forward if plan.is_long => MAX_READ_ROW_COUNT,
@@ -153,8 +178,13 @@ impl Cursor {
             let columns = plan.selection.choose_columns(&group, Output::Rows);
             let rows = group.limit_rows(&self.unread_rows, plan.direction, &columns, max_row_count, max_bytes);
             remove_rows_through(&mut self.unread_rows, &rows, plan.direction);
-            let read = read_rows(plan.clone(), group, rows, if is_budgeted { max_bytes as usize } else { 0 });
-            self.prefetches.push_back((AbortOnDropHandle::new(tokio::spawn(read)), permit));
+            let task = match self.spilled_block_bytes {
+                Some(block_bytes) => tokio::spawn(read_and_store_rows(plan.clone(), group, rows, block_bytes)),
+                None => {
+                    tokio::spawn(read_rows(plan.clone(), group, rows, if is_budgeted { max_bytes as usize } else { 0 }))
+                }
+            };
+            self.prefetches.push_back((AbortOnDropHandle::new(task), permit));
         }
         Ok(())
     }
@@ -196,6 +226,18 @@ impl Cursor {
         self.row_group = Some(group);
         Ok(true)
     }
+}
+
+/// Fetches and decodes all `rows`, which may be spilled in blocks of `spilled_block_bytes`.
+async fn read_and_store_rows(
+    plan: Arc<CursorPlan>,
+    group: RowGroupReader,
+    rows: Range<usize>,
+    spilled_block_bytes: u64,
+) -> Result<BlockQueue> {
+    let _permit = plan.budget.reserve_read(rows.len() as u64 * group.estimate_row_bytes()).await;
+    let blocks = read_rows(plan.clone(), group, rows, 0).await?.collect::<Result<_>>()?;
+    plan.budget.store_blocks(plan.selection.view.get_reader(), blocks, spilled_block_bytes)
 }
 
 /// Fetches `rows`, and decodes the first of them up to about `max_decoded_bytes`.

@@ -32,8 +32,6 @@ const MIRRORED_DELETE_BYTES: RangeInclusive<u64> = 64 << 10..=4 << 20;
 const FILTER_FETCH_LOCK_COUNT: usize = 64;
 pub(super) const MAX_REQUEST_BYTES: u64 = 8 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 512;
-/// About what an open ordered scan holds apart from its reads ahead.
-const OPEN_SCAN_BYTES: u64 = 3 << 20;
 const CACHE_ENTRY_OVERHEAD_BYTES: usize = 160;
 /// A sweep visits every file of the manifest and every cache entry.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -103,7 +101,7 @@ struct Shared {
     fetch_runtime: Option<Handle>,
     /// One for each KiB that scans may fetch ahead of their consumers.
     prefetch_permits: Arc<Semaphore>,
-    open_scan_permits: Arc<Semaphore>,
+    cache_bytes: u64,
     request_count: AtomicU64,
     fetched_bytes: AtomicU64,
     /// Directories, page indexes, filters and key pages. They have their own budget so that pages cannot evict them.
@@ -131,7 +129,7 @@ impl FileReader {
             wait_timeout: DEFAULT_LIMITS.get_wait_timeout(),
             fetch_runtime: None,
             prefetch_permits: Arc::new(Semaphore::new((cache_bytes >> 11) as usize)),
-            open_scan_permits: Arc::new(Semaphore::new((cache_bytes / 2).div_ceil(OPEN_SCAN_BYTES) as usize)),
+            cache_bytes,
             request_count: AtomicU64::new(0),
             fetched_bytes: AtomicU64::new(0),
             index_cache: build_cache(cache_bytes / 3),
@@ -215,9 +213,13 @@ impl FileReader {
         self.0.prefetch_permits.clone().try_acquire_many_owned(size_bytes.div_ceil(1024).try_into().ok()?).ok()
     }
 
-    /// Returns the right to keep an ordered scan's buffers between its batches. All such scans take half the cache size.
-    pub fn try_reserve_open_scan(&self) -> Option<OwnedSemaphorePermit> {
-        self.0.open_scan_permits.clone().try_acquire_owned().ok()
+    pub fn get_cache_capacity(&self) -> u64 {
+        self.0.cache_bytes
+    }
+
+    /// Returns how long a read waits for the object store at most.
+    pub fn get_wait_timeout(&self) -> Duration {
+        self.0.wait_timeout
     }
 
     pub fn get_index_cache_capacity(&self) -> u64 {

@@ -16,6 +16,7 @@ mod packed_rows;
 mod partition_prefetch;
 mod row_group;
 mod scan;
+mod spill;
 mod staged_keys;
 mod verification;
 mod view;

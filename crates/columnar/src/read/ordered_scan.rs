@@ -15,6 +15,7 @@ use super::block::Selection;
 use super::cursor::{Cursor, CursorPlan, MAX_READ_BYTES};
 use super::partition_prefetch::spawn_prefetches;
 use super::scan::may_match;
+use super::spill::MergeBudget;
 use super::{Row, SortedRows, View};
 use crate::{ColumnRange, DataFile, Projection};
 
@@ -74,6 +75,18 @@ impl View {
             );
         }
         self.merge_table(table, options)
+    }
+
+    /// Returns how many files a scan of `range` reads at once near its lowest key.
+    pub fn count_merged_files(&self, table: TableId, range: &KeyRange) -> usize {
+        let Some(files) = self.get_table_files(table) else { return 0 };
+        let mut lowest_max_key: Option<Bytes> = None;
+        let overlaps_previous_files = |file: &Arc<DataFile>| {
+            lowest_max_key.take_if(|key| file.max_key < *key);
+            file.min_key <= *lowest_max_key.get_or_insert_with(|| file.max_key.clone())
+        };
+        let files = files.iter_overlapping_files(range.clone(), Direction::Forward);
+        files.filter(|file| self.needs_file(file)).take_while(overlaps_previous_files).count()
     }
 
     fn merge_table(&self, table: TableId, options: OrderedScanOptions) -> BoxStream<'static, Result<SortedRows>> {
@@ -156,7 +169,8 @@ impl Merge {
     ) -> Self {
         let selection =
             Selection { view: view.clone(), projection, key_range, masked_keys: Arc::default(), caches_pages };
-        let plan = Arc::new(CursorPlan { selection: Arc::new(selection), direction, ranges, is_long, has_own_budget });
+        let (selection, budget) = (Arc::new(selection), MergeBudget::default());
+        let plan = Arc::new(CursorPlan { selection, direction, ranges, is_long, has_own_budget, budget });
         Self { plan, unopened_files: files.peekable(), cursors: Vec::new(), finished_file_count: 0 }
     }
 

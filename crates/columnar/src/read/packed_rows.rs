@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use waterline_types::{Direction, Lsn};
 
 use super::Row;
 use crate::RowLocation;
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct PackedRow {
     pub key_start: usize,
     pub row_start: usize,
@@ -18,6 +20,7 @@ pub(super) struct PackedRow {
 }
 
 /// Rows of one file, in scan order.
+#[derive(Serialize, Deserialize)]
 pub(super) struct PackedRows {
     pub file: crate::FileId,
     pub buffer: Bytes,
@@ -32,6 +35,24 @@ impl PackedRows {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.buffer.len() + size_of_val(&self.rows[..])
+    }
+
+    /// Returns copies of the rows, in parts that each end with the row that reaches `part_bytes`.
+    pub fn split_rows(&self, part_bytes: usize) -> impl Iterator<Item = Self> {
+        let mut remaining_rows = self.rows.iter();
+        std::iter::from_fn(move || {
+            let (mut buffer, mut rows) = (Vec::new(), Vec::new());
+            for row in remaining_rows.by_ref() {
+                let key_start = buffer.len();
+                buffer.extend_from_slice(&self.buffer[row.key_start..row.row_end]);
+                let row_start = key_start + (row.row_start - row.key_start);
+                rows.push(PackedRow { key_start, row_start, row_end: buffer.len(), ..*row });
+                if buffer.len() + size_of_val(&rows[..]) >= part_bytes {
+                    break;
+                }
+            }
+            (!rows.is_empty()).then(|| Self { file: self.file, buffer: buffer.into(), rows })
+        })
     }
 
     pub fn to_row(&self, row: &PackedRow) -> Row {

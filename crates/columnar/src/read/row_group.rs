@@ -89,6 +89,13 @@ impl RowGroupReader {
         pages[key_pages.start].get_rows().start..pages[key_pages.end - 1].get_rows().end
     }
 
+    /// Returns the key page that holds the first of `rows` in `direction`, and all its rows. `rows` must not be empty.
+    pub fn find_first_key_page(&self, rows: &Range<usize>, direction: Direction) -> (usize, Range<usize>) {
+        let key_pages = self.page_index.find_pages(self.get_key_column(), rows);
+        let key_page = if direction == Direction::Forward { key_pages.start } else { key_pages.end - 1 };
+        (key_page, self.get_key_page_rows(key_page..key_page + 1))
+    }
+
     /// Returns the rows of the key pages that may hold keys in `range`.
     pub fn find_candidate_rows(&self, range: &KeyRange) -> Range<usize> {
         let key_pages = self.find_key_pages(range);
@@ -117,9 +124,13 @@ impl RowGroupReader {
 
     /// Returns how many average rows take `size_bytes` once they are decoded: at least one, and a power of two.
     pub fn count_rows_within(&self, size_bytes: u64) -> usize {
+        1 << (size_bytes / self.estimate_row_bytes()).max(1).ilog2()
+    }
+
+    /// Returns the decoded size of an average row, which is not 0.
+    pub fn estimate_row_bytes(&self) -> u64 {
         let group = self.get_row_group();
-        let row_bytes = (group.decoded_bytes / group.row_count as u64).max(self.file.size_bytes / self.file.row_count);
-        1 << (size_bytes / row_bytes.max(1)).max(1).ilog2()
+        (group.decoded_bytes / group.row_count as u64).max(self.file.size_bytes / self.file.row_count).max(1)
     }
 
     /// Returns the first of `rows` in `direction`: at most `max_row_count`, a power of two, and about `max_bytes` of

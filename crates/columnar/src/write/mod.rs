@@ -17,6 +17,11 @@ pub(crate) use footer::FooterVerifier;
 pub use memory_file::MemoryFileWriter;
 pub use upload::Upload;
 
+/// About the memory of a writer for each column, apart from the row group: a compressor, a dictionary and an open page.
+pub const COLUMN_WRITER_BYTES: usize = 160 << 10;
+/// How many copies of a row exist at once while it is encoded. Most of them are inside the Parquet library.
+pub const ENCODED_ROW_COPY_COUNT: usize = 9;
+
 /// The layout of a file. Readers accept any layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriterOptions {

@@ -108,6 +108,11 @@ impl<R: Serialize> Responder<R> {
         output.push_shared_frame(&(self.inner.request_id, Ok::<_, Error>(reply)), shared_buffers, flush_policy)
     }
 
+    /// Returns whether the connection has so many unsent replies that it reads no request.
+    pub fn is_congested(&self) -> bool {
+        self.inner.output.upgrade().is_some_and(|output| output.get_byte_count() > MAX_QUEUED_REPLY_BYTES)
+    }
+
     pub fn is_disconnected(&self) -> bool {
         self.inner.output.strong_count() == 0
     }

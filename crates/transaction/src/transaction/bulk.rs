@@ -100,7 +100,8 @@ impl<S: Storage> Transaction<S> {
             CatalogChange::PutTable(descriptor) => Some(descriptor.clone()),
             _ => None,
         });
-        let request = Request::Files(FileRequest::Begin(descriptors.collect()));
+        let request =
+            Request::Files(FileRequest::Begin { descriptors: descriptors.collect(), tables: selected_tables.to_vec() });
         let reply = self.execute_request(Access::Independent, |_| request).await?;
         expect_reply!(reply, Reply::Position(position) => Ok(Some((selected_tables, position.lsn))))
     }

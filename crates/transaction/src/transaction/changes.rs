@@ -9,7 +9,7 @@ use waterline_types::record::Attachment;
 use waterline_types::{Direction, KeyRange, Replaced, Result, TableId, error};
 
 use super::Transaction;
-use super::commit::INTENT_BYTES;
+use super::commit::{INTENT_BYTES, send_writes};
 use crate::change_feed::CHANGES_PER_RECORD;
 use crate::request::Request;
 use crate::write_set::WrittenKey;
@@ -44,13 +44,13 @@ impl<S: Storage> Transaction<S> {
             change_count += entries.len() as u64;
             for (number, entry) in entries {
                 if uses_intents && block.len() >= INTENT_BYTES {
-                    self.storage.execute(Request::WriteChanges(std::mem::take(&mut block).into())).await?;
+                    send_writes(&mut self.storage, Request::WriteChanges(std::mem::take(&mut block).into())).await?;
                 }
                 self.append_entry(*number, entry, tables, &mut block)?;
             }
         }
         if uses_intents {
-            self.storage.execute(Request::WriteChanges(block.into())).await?;
+            send_writes(&mut self.storage, Request::WriteChanges(block.into())).await?;
             return self.reserve_change_positions(change_count).await.map(|()| None);
         }
         Ok(Some(Attachment::Changes(block.into())))

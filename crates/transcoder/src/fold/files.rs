@@ -11,8 +11,8 @@ use tokio::runtime::Handle;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::MAX_UNPACKED_COUNT;
 use waterline_columnar::{
-    DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, LocatedRows, PositionDelete, RowLocation, View,
-    WriterOptions,
+    COLUMN_WRITER_BYTES, DataFile, DataFileWriter, DeleteFile, ENCODED_ROW_COPY_COUNT, FileId, FileInfo, LocatedRows,
+    PositionDelete, RowLocation, View, WriterOptions,
 };
 use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId, error};
 
@@ -22,6 +22,8 @@ use crate::TargetStore;
 
 /// These threads mostly wait for the object store. Together they hold no more than one full partition.
 const SMALL_PARTITION_THREAD_COUNT: usize = 32;
+/// About the memory of a small partition's three writers for each column. They have no full pages.
+const SMALL_PARTITION_COLUMN_BYTES: usize = 32 << 10;
 const MAX_PACKED_PARTITION_BYTES: usize = 256 << 10;
 /// A staged partition needs memory for its writes as well as for their encoding and upload.
 const STAGED_MEMORY_FACTOR: usize = 3;
@@ -101,8 +103,24 @@ impl FoldPlan<'_> {
         let small_partition_bytes = self.options.partition_bytes / SMALL_PARTITION_THREAD_COUNT;
         let large_partitions = partitions
             .split_off(partitions.partition_point(|partition| partition.memory_bytes <= small_partition_bytes));
-        let pools = [(large_partitions, large_thread_count), (partitions, SMALL_PARTITION_THREAD_COUNT)]
-            .map(|(queue, thread_count)| (queue.len().min(thread_count), Mutex::new(queue)));
+        // Wide tables and large rows get fewer threads. Small partitions of wide tables do not slow the other small ones.
+        let count_threads = |partition: &Partition<'_>, column_bytes: usize| {
+            let row_bytes = partition.estimate_max_row_bytes() * ENCODED_ROW_COPY_COUNT;
+            (self.options.writer_bytes / (partition.descriptor.columns.len() * column_bytes).max(row_bytes).max(1))
+                .max(1)
+        };
+        let (wide_partitions, narrow_partitions) = partitions.into_iter().partition(|partition| {
+            count_threads(partition, SMALL_PARTITION_COLUMN_BYTES) < SMALL_PARTITION_THREAD_COUNT
+        });
+        let pools = [
+            (large_partitions, large_thread_count, COLUMN_WRITER_BYTES),
+            (wide_partitions, SMALL_PARTITION_THREAD_COUNT, SMALL_PARTITION_COLUMN_BYTES),
+            (narrow_partitions, SMALL_PARTITION_THREAD_COUNT, SMALL_PARTITION_COLUMN_BYTES),
+        ];
+        let pools = pools.map(|(queue, max_thread_count, column_bytes)| {
+            let thread_counts = queue.iter().map(|partition| count_threads(partition, column_bytes));
+            (thread_counts.fold(queue.len().min(max_thread_count), usize::min), Mutex::new(queue))
+        });
         let run_worker = |queue: &Mutex<Vec<Partition<'_>>>| {
             let mut outputs = Vec::new();
             for partition in std::iter::from_fn(|| queue.lock().pop()) {

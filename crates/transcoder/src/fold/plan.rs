@@ -22,6 +22,8 @@ pub struct FoldOptions {
     pub partition_bytes: usize,
     /// The most partitions of that size that each of the two passes works on at once.
     pub concurrent_partition_count: usize,
+    /// The memory that each pool of threads has for the part of its writers that grows with the columns or with the largest row.
+    pub writer_bytes: usize,
     pub accept_missing_versions_through_lsn: Lsn,
 }
 
@@ -31,6 +33,7 @@ impl FoldOptions {
         Self {
             partition_bytes,
             concurrent_partition_count: (memory_bytes / partition_bytes).max(1),
+            writer_bytes: memory_bytes,
             accept_missing_versions_through_lsn: Lsn::ZERO,
         }
     }
@@ -101,6 +104,12 @@ impl<'a> Partition<'a> {
     pub fn has_replacements(&self) -> bool {
         self.segments.iter().any(|(_, _, segment)| segment.has_replacements)
             || self.entries.iter().any(|entry| entry.replaced != Replaced::Nothing)
+    }
+
+    /// A staged segment ends with its first large row, so its size stands for that row.
+    pub fn estimate_max_row_bytes(&self) -> usize {
+        let staged_sizes = self.segments.iter().map(|(_, _, segment)| segment.memory_bytes);
+        staged_sizes.chain(self.entries.iter().map(Entry::get_memory_bytes)).max().unwrap_or(0)
     }
 
     pub fn has_staged_writes(&self) -> bool {

@@ -58,6 +58,7 @@ impl Fixture {
             fold_options: FoldOptions {
                 partition_bytes: 16 << 10,
                 concurrent_partition_count: 64,
+                writer_bytes: 1 << 30,
                 accept_missing_versions_through_lsn: Lsn::ZERO,
             },
             min_new_file_id: FileId::default(),

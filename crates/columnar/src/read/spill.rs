@@ -1,0 +1,141 @@
+//! Bounds the memory of a merge of many files.
+//!
+//! A page can only be decoded whole, and a merge needs the next rows of every file. So the rows of a read that exceed
+//! the budget go to a temporary file, and return in small blocks.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use waterline_types::{Error, Result, error};
+
+use super::FileReader;
+use super::cursor::BlockQueue;
+use super::packed_rows::PackedRows;
+
+/// The decoded size of the reads that a merge has in flight.
+const MAX_READING_KIB: u32 = 16 << 10;
+/// A merge keeps this much without the process's budget for reads ahead.
+const OWN_BUFFER_KIB: usize = 2 << 10;
+/// The file system frees only whole blocks.
+const ALIGNMENT_BYTES: u64 = 4096;
+
+pub(super) struct MergeBudget {
+    read_permits: Semaphore,
+    buffer_permits: Arc<Semaphore>,
+    /// With its length.
+    file: Mutex<Option<(Arc<File>, u64)>>,
+}
+
+impl Default for MergeBudget {
+    fn default() -> Self {
+        Self {
+            read_permits: Semaphore::new(MAX_READING_KIB as usize),
+            buffer_permits: Arc::new(Semaphore::new(OWN_BUFFER_KIB)),
+            file: Mutex::default(),
+        }
+    }
+}
+
+impl MergeBudget {
+    pub async fn reserve_read(&self, decoded_bytes: u64) -> SemaphorePermit<'_> {
+        let size_kib = decoded_bytes.div_ceil(1024).min(MAX_READING_KIB.into()) as u32;
+        self.read_permits.acquire_many(size_kib).await.expect("the semaphore is never closed")
+    }
+
+    /// Returns the rows of `blocks` in order. They take about `max_block_bytes` of memory, unless a budget has room.
+    pub fn store_blocks(
+        &self,
+        reader: &FileReader,
+        blocks: Vec<PackedRows>,
+        max_block_bytes: u64,
+    ) -> Result<BlockQueue> {
+        let size_bytes = blocks.iter().map(PackedRows::get_memory_bytes).sum::<usize>() as u64;
+        if size_bytes <= max_block_bytes {
+            return Ok(Box::new(blocks.into_iter().map(Ok)));
+        }
+        let own_permit = self.buffer_permits.clone().try_acquire_many_owned(size_bytes.div_ceil(1024) as u32);
+        if let Some(permit) = own_permit.ok().or_else(|| reader.try_reserve_prefetch(size_bytes)) {
+            return Ok(Box::new(ReservedBlocks { blocks: blocks.into_iter(), _permit: permit }));
+        }
+        let (mut content, mut lengths) = (Vec::new(), VecDeque::new());
+        for part in blocks.iter().flat_map(|block| block.split_rows(max_block_bytes as usize)) {
+            let compressed = lz4_flex::compress_prepend_size(&postcard::to_stdvec(&part)?);
+            lengths.push_back(compressed.len());
+            content.extend_from_slice(&compressed);
+        }
+        let allocated_bytes = (content.len() as u64).next_multiple_of(ALIGNMENT_BYTES);
+        let (file, start) = self.allocate_range(allocated_bytes).map_err(convert_file_error)?;
+        file.write_all_at(&content, start).map_err(convert_file_error)?;
+        metrics::counter!("waterline_column_spilled_bytes_total").increment(content.len() as u64);
+        Ok(Box::new(SpilledBlocks { file, start, allocated_bytes, next_offset: start, lengths }))
+    }
+
+    fn allocate_range(&self, size_bytes: u64) -> std::io::Result<(Arc<File>, u64)> {
+        let mut current = self.file.lock();
+        let (file, length) = match &mut *current {
+            Some(opened) => opened,
+            unopened => unopened.insert((Arc::new(tempfile::tempfile()?), 0)),
+        };
+        *length += size_bytes;
+        Ok((file.clone(), *length - size_bytes))
+    }
+}
+
+fn convert_file_error(cause: std::io::Error) -> Error {
+    let (cause, directory) = (Error::from(cause), tempfile::env::temp_dir());
+    Error::new(cause.kind, format!("cannot use the temporary file of a scan in {}: {cause}", directory.display()))
+}
+
+/// Its cursor drops it after it has consumed the last block.
+struct ReservedBlocks {
+    blocks: std::vec::IntoIter<PackedRows>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Iterator for ReservedBlocks {
+    type Item = Result<PackedRows>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.blocks.next().map(Ok)
+    }
+}
+
+struct SpilledBlocks {
+    file: Arc<File>,
+    start: u64,
+    allocated_bytes: u64,
+    next_offset: u64,
+    lengths: VecDeque<usize>,
+}
+
+impl SpilledBlocks {
+    fn read_block(&mut self, length: usize) -> Result<PackedRows> {
+        let mut compressed = vec![0; length];
+        self.file.read_exact_at(&mut compressed, self.next_offset).map_err(convert_file_error)?;
+        self.next_offset += length as u64;
+        let encoded = lz4_flex::decompress_size_prepended(&compressed)
+            .map_err(|cause| error!(Io, "the temporary file of a scan is damaged: {cause}"))?;
+        Ok(postcard::from_bytes(&encoded)?)
+    }
+}
+
+impl Iterator for SpilledBlocks {
+    type Item = Result<PackedRows>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.lengths.pop_front().map(|length| self.read_block(length))
+    }
+}
+
+impl Drop for SpilledBlocks {
+    fn drop(&mut self) {
+        // After a failure, the space is freed at the end of the scan.
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _ = fallocate(&*self.file, flags, self.start, self.allocated_bytes);
+    }
+}
