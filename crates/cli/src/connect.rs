@@ -71,7 +71,7 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
         }
     };
     let status = collect_status(&config, arguments.target.get_local_cluster()?.as_ref()).await?;
-    let endpoints = list_endpoints(&config, |name| status.is_node_running(name));
+    let endpoints = list_endpoints(&config, |name| status.rank_node(name));
     let uri = match arguments.engine {
         Engine::Adbc => endpoints.preferred_flight_sql_uri.as_ref().context("the cluster has no query node")?,
         _ => &endpoints.iceberg.as_ref().context("the cluster has no metadata node")?.uri,

@@ -2,9 +2,11 @@
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
+use waterline_protocol::{ClusterConfig, Role};
 use waterline_query::client::{OutputFormat, QueryRequest};
 use waterline_types::Lsn;
 
+use crate::status::StatusClient;
 use crate::target::Target;
 
 #[derive(Args)]
@@ -31,7 +33,7 @@ enum Format {
 }
 
 pub async fn run_query(arguments: QueryArguments) -> Result<()> {
-    let config = arguments.target.load_config()?;
+    let config = remove_refusing_servers(arguments.target.load_config()?).await?;
     let request = QueryRequest {
         sql: if arguments.sql == "-" { std::io::read_to_string(std::io::stdin())? } else { arguments.sql },
         database: arguments.database,
@@ -42,4 +44,18 @@ pub async fn run_query(arguments: QueryArguments) -> Result<()> {
         },
     };
     waterline_query::client::run_query(&config, &request, &mut std::io::BufWriter::new(std::io::stdout())).await
+}
+
+/// Leaves out the leading query servers that ask their clients to use another one. The last one always stays.
+async fn remove_refusing_servers(mut config: ClusterConfig) -> Result<ClusterConfig> {
+    let mut servers: Vec<_> = config.iter_nodes(Role::Query).cloned().collect();
+    servers.pop();
+    for server in servers {
+        let report = StatusClient::new(&config)?.fetch_report(&server).await;
+        if !report.is_ok_and(|report| report.status.refuses_clients) {
+            break;
+        }
+        config.nodes.retain(|node| node.name != server.name);
+    }
+    Ok(config)
 }

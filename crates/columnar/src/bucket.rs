@@ -226,7 +226,7 @@ impl ObjectStore for S3Clients {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
-        count_request("get");
+        count_request(if options.head { "head" } else { "get" });
         let mut result = self.default_client.get_opts(path, options).await?;
         if let GetResultPayload::Stream(chunks) = result.payload {
             let body = ResumableBody {

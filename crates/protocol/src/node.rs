@@ -1,10 +1,11 @@
 //! What a role receives when its process starts, and the status that it reports.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use waterline_types::{Lsn, ProcessId};
+use waterline_types::{Lsn, NodeName, ProcessId};
 
 use crate::{ClusterConfig, NodeConfig, Role};
 
@@ -29,6 +30,17 @@ pub struct NodeStatus {
     /// Likewise, while a compute node cannot reach a lock owner that the others reach. It then refuses new sessions.
     #[serde(skip)]
     pub link_problem: Option<String>,
+    /// `metadata` only: why the catalog cannot give engines credentials. It is merged into `problem` too.
+    #[serde(skip)]
+    pub credential_problem: Option<String>,
+    #[serde(skip)]
+    pub lacks_object_store: bool,
+    /// The node is ready for the other nodes, but fails its clients' requests, so load balancers should avoid it.
+    #[serde(default)]
+    pub refuses_clients: bool,
+    /// `compute` only: the other compute nodes to which it cannot connect, with the cause. They may be stopped.
+    #[serde(default)]
+    pub unreachable_peers: BTreeMap<NodeName, String>,
     /// What limits the cluster's rate at this node, while something does.
     pub bottleneck: Option<String>,
     /// The log leader only: a sentence for each running node that a client finds slow or cannot reach.
@@ -60,7 +72,10 @@ impl NodeContext {
     pub fn get_status(&self) -> NodeStatus {
         let mut status = self.status.lock().clone();
         status.is_ready &= status.log_problem.is_none() && status.link_problem.is_none();
-        status.problem = status.problem.or(status.log_problem.take()).or(status.link_problem.take());
+        status.refuses_clients |= status.credential_problem.is_some();
+        let problems =
+            [status.problem, status.log_problem.take(), status.link_problem.take(), status.credential_problem.take()];
+        status.problem = problems.into_iter().flatten().next();
         status
     }
 

@@ -1,21 +1,13 @@
 """Once an outage of the object store has ended and the compactions are complete, `status --wait` must succeed."""
 
-import time
-
 import psutil
-import pytest
 
 from harness import wait_until
 
-XFAIL_REASON = (
-    "other: After an outage of the object store, `waterline status` keeps reporting a compactor's failed job, which "
-    "another compactor has completed, until the first one gets a new job."
-)
-RECOVERY_SECONDS = 10
+# Below the time after which a compactor forgets any failure.
+RECOVERY_SECONDS = 60
 
 
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_retry_on_other_compactor(start_cluster) -> None:
     """A compaction fails on compactor-0, and succeeds on compactor-1. The pauses only select those nodes."""
     cluster = start_cluster(compactors=2)
@@ -27,19 +19,15 @@ def test_retry_on_other_compactor(start_cluster) -> None:
     cluster.pause_node("compactor-0", "compactor-1")
     cluster.query("DELETE FROM orders WHERE id % 10 > 0")
     cluster.tier()
-    # The end of any other job on compactor-0 would clear its problem.
     rule = {"action": "fail", "methods": ["GET"], "key_contains": f"tables/{table_id}/data/"}
     cluster.set_object_store_faults({"rules": [rule]})
     cluster.resume_node("compactor-0")
     wait_until(lambda: "object store failed" in cluster.read_log("compactor-0"), "the failed compaction", 120)
+    wait_until(lambda: "cannot compact" in str(cluster.get_status()["problems"]), "the problem")
     first_compactor.suspend()
     cluster.set_object_store_faults({})
     cluster.resume_node("compactor-1")
-    for _ in range(3):
-        cluster.run_command("tier", "--compact")
-        time.sleep(2)
+    wait_until(lambda: f"compacted table={table_id} " in cluster.read_log("compactor-1"), "the repeated compaction")
+    cluster.run_command("tier", "--compact")
     cluster.resume_node("compactor-0", "compactor-1")
-    deadline = time.monotonic() + RECOVERY_SECONDS
-    while (problems := cluster.get_status()["problems"]) and time.monotonic() < deadline:
-        time.sleep(1)
-    assert problems == []
+    wait_until(lambda: not cluster.get_status()["problems"], "a healthy status", RECOVERY_SECONDS)

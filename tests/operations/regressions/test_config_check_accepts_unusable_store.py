@@ -8,10 +8,6 @@ import pytest
 from harness.paths import WATERLINE_BINARY
 from operations.test_deployment import create_config
 
-XFAIL_REASON = (
-    "other: `waterline config check` accepts some `[object_store]` values that no node can use, such as the prefix "
-    "`./production` or the port 90000."
-)
 ENDPOINT = "https://127.0.0.1:9000"
 
 
@@ -25,10 +21,21 @@ def run_config_check(directory: Path, old_text: str, new_text: str) -> str:
     return result.stderr + "".join(line for line in result.stdout.splitlines() if line.startswith("warning"))
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=True)
-def test_invalid_prefix_is_named(tmp_path: Path) -> None:
-    output = run_config_check(tmp_path, 'bucket = "orders"', 'bucket = "orders"\nprefix = "./production"')
-    assert "object_store.prefix" in output
+@pytest.mark.parametrize(
+    ("key", "old_text", "new_text"),
+    [
+        ("object_store.prefix", 'bucket = "orders"', 'bucket = "orders"\nprefix = "./production"'),
+        ("object_store.prefix", 'bucket = "orders"', 'bucket = "orders"\nprefix = "a//b"'),
+        ("object_store.bucket", '"orders"', '"<bucket>"'),
+        ("object_store.bucket", '"orders"', '"orders?"'),
+        ("object_store.endpoint", ENDPOINT, "https://127.0.0.1:90000"),
+        ("object_store.endpoint", ENDPOINT, "https://"),
+        ("object_store.read_write", '"KEY_READ_WRITE_KEY"', '"""\nKEY_READ_WRITE_KEY\n"""'),
+        ("credentials.postgres_password", '"\nanalytics_token', ' "\nanalytics_token'),
+    ],
+)
+def test_invalid_value_is_named(tmp_path: Path, key: str, old_text: str, new_text: str) -> None:
+    assert key in run_config_check(tmp_path, old_text, new_text)
 
 
 def test_valid_prefix_control(tmp_path: Path) -> None:

@@ -8,7 +8,7 @@ from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
 XFAIL_REASON = (
     "crash: The transcoder needs about nine times a row's size, and log nodes and page servers about five. A row "
-    "for which a `memory_budget` is too small is refused, but several rows near that limit, written together, can exceed it."
+    "for which a `memory_budget` is too small is refused, but several rows near that limit can together exceed it."
 )
 BUDGET_MIB = 512
 ROLES = ("log", "pageserver", "transcoder")
@@ -34,7 +34,7 @@ def check_peak_memory(cluster: Cluster) -> None:
 def test_large_row_fits_the_budget_or_is_refused(start_cluster):
     cluster = start_documents_cluster(start_cluster)
     with pytest.raises(
-        psycopg.errors.ProgramLimitExceeded, match="limit of 52195783, .* memory_budget of transcoder-0"
+        psycopg.errors.ProgramLimitExceeded, match=r"limit of 52195783, .* memory_budget of transcoder-0"
     ):
         insert_rows(cluster, 80)
     insert_rows(cluster, 40)

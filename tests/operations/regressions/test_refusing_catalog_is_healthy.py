@@ -2,16 +2,9 @@
 
 import urllib.error
 
-import pytest
-
 from harness import Cluster, wait_until
 from harness.network import create_network
 from harness.rotation import CATALOG_PATH
-
-XFAIL_REASON = (
-    "other: A standby metadata node that cannot reach the object store, and whose catalog therefore refuses every "
-    "client, returns 200 on `/health`, and `waterline connect` can name it instead of the node that serves."
-)
 
 
 def fetch_status_code(cluster: Cluster, address: str, path: str) -> int:
@@ -30,12 +23,10 @@ def fetch_catalog_code(cluster: Cluster, node_name: str) -> int:
     return fetch_status_code(cluster, cluster.get_node_config(node_name)["catalog_address"], CATALOG_PATH)
 
 
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_health_of_refusing_node(start_cluster) -> None:
     """metadata-0 is a standby that cannot reach the object store. metadata-1 is active."""
     # The default of 60 s only delays the refusal.
-    cluster = start_cluster({"settings.max_staleness_seconds": 10}, metadata_services=2)
+    cluster = start_cluster({"settings.max_staleness_seconds": 6}, metadata_services=2)
     cluster.query("CREATE TABLE orders (id int)")
     with create_network(cluster) as network:
         if wait_until(lambda: cluster.get_leader("metadata"), "an active metadata node") == "metadata-0":
@@ -43,8 +34,11 @@ def test_health_of_refusing_node(start_cluster) -> None:
         cluster.tier()
         network.set_blocked_links([("metadata-0", "object-store")])
         cluster.query("INSERT INTO orders VALUES (1)")
-        wait_until(lambda: cluster.get_metrics("metadata-0")["waterline_analytics_lag_seconds"] > 20, "the lag")
-        assert fetch_catalog_code(cluster, "metadata-0") == 503
-        health_code = fetch_health_code(cluster, "metadata-0")
+        wait_until(lambda: fetch_catalog_code(cluster, "metadata-0") == 503, "the catalog's refusal")
+        wait_until(lambda: fetch_health_code(cluster, "metadata-0") == 503, "the refusing node's health check")
+        address = cluster.get_node_config("metadata-1")["catalog_address"]
+        wait_until(lambda: address in cluster.run_command("connect", "duckdb"), "the address of the serving node")
+        wait_until(lambda: fetch_health_code(cluster, "metadata-1") == 200, "the serving node's health check")
         network.heal()
-    assert health_code == 503
+        wait_until(lambda: fetch_health_code(cluster, "metadata-0") == 200, "the recovery")
+        wait_until(lambda: not cluster.get_status()["problems"], "a healthy status")

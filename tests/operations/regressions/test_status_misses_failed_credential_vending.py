@@ -3,15 +3,7 @@
 import json
 import urllib.error
 
-import pytest
-
 from harness import Cluster, wait_until
-
-XFAIL_REASON = (
-    "other: With a wrong `object_store.read_only` key, the catalog answers every request for a table with 503, but "
-    "`waterline status` lists no problem."
-)
-OBSERVATION_SECONDS = 10
 
 
 def load_table(cluster: Cluster) -> int:
@@ -36,14 +28,23 @@ def restart_with_secret_suffix(cluster: Cluster, suffix: str) -> None:
     cluster.restart_node("metadata-0")
 
 
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_mistyped_read_only_key(cluster: Cluster) -> None:
     restart_with_secret_suffix(cluster, "x")
     cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
     cluster.tier()
-    wait_until(
-        lambda: load_table(cluster) == 200 or cluster.get_status()["problems"],
-        "a successful request for the table or a problem in the status",
-        OBSERVATION_SECONDS,
-    )
+    wait_until(lambda: "object_store.read_only" in str(cluster.get_status()["problems"]), "the problem")
+    wait_until(lambda: load_table(cluster) == 503, "the refusal", ignored_errors=(urllib.error.HTTPError,))
+    (cluster.directory / "overrides/metadata-0.toml").unlink()
+    cluster.restart_node("metadata-0")
+    wait_until(lambda: load_table(cluster) == 200, "the table", ignored_errors=(urllib.error.HTTPError,))
+    wait_until(lambda: not cluster.get_status()["problems"], "a healthy status")
+
+
+def test_problem_ends_with_the_failures(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
+    cluster.tier()
+    cluster.set_object_store_faults({"rules": [{"action": "fail", "methods": ["POST"]}]})
+    wait_until(lambda: load_table(cluster) == 503, "the refusal", ignored_errors=(urllib.error.HTTPError,))
+    wait_until(lambda: "cannot issue credentials" in str(cluster.get_status()["problems"]), "the problem")
+    cluster.set_object_store_faults({})
+    wait_until(lambda: not cluster.get_status()["problems"], "a healthy status")

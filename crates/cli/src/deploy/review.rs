@@ -18,6 +18,17 @@ pub fn list_warnings(config: &ClusterConfig) -> Vec<String> {
         if [&key.access_key_id, &key.secret_access_key.0].iter().any(|text| text.starts_with(PLACEHOLDER_PREFIX)) {
             warnings.push(format!("object_store.{name} still holds a placeholder; enter an access key of the bucket"));
         }
+        if [&key.access_key_id, &key.secret_access_key.0].iter().any(|text| text.trim() != *text) {
+            warnings.push(format!("object_store.{name} has a value that starts or ends with whitespace"));
+        }
+    }
+    let password = &config.credentials.postgres_password.0;
+    if password.trim_end() != password || password.contains(['\n', '\r']) {
+        warnings.push(
+            "credentials.postgres_password ends with whitespace or has a line break, which the service file of \
+             `waterline connect postgres` cannot hold"
+                .into(),
+        );
     }
     if is_remote_http_url(&store.endpoint) {
         warnings.push("object_store.endpoint uses http://, so every row crosses the network unencrypted".into());

@@ -123,7 +123,8 @@ async fn get_cluster_status(State(state): State<AdminState>) -> Result<Json<Clus
 }
 
 async fn check_health(State(state): State<AdminState>) -> (StatusCode, &'static str) {
-    match state.context.get_status().is_ready {
+    let status = state.context.get_status();
+    match status.is_ready && !status.refuses_clients {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }
@@ -134,7 +135,7 @@ async fn render_metrics(State(state): State<AdminState>) -> String {
     gauge!("waterline_node_info", "node" => node.name.to_string(), "role" => node.role.to_string()).set(1);
     gauge!("waterline_node_ready").set(u8::from(status.is_ready));
     gauge!("waterline_node_leader").set(u8::from(status.is_leader));
-    gauge!("waterline_node_problem").set(u8::from(status.problem.is_some()));
+    gauge!("waterline_node_problem").set(u8::from(status.problem.is_some() || status.lacks_object_store));
     if let Some(lag_seconds) = status.analytics_lag_seconds {
         gauge!("waterline_analytics_lag_seconds").set(lag_seconds);
     }

@@ -77,11 +77,9 @@ fn start_admin_thread(context: &NodeContext) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         shutdown::install_handlers(context.clone())?;
-        if context.node.role == Role::Metadata {
-            let store = waterline_columnar::open_object_store(&context.config.object_store)?;
-            tokio::spawn(object_store_probe::probe_object_store(store));
-        }
         if !matches!(context.node.role, Role::Log | Role::ObjectStore) {
+            let store = waterline_columnar::open_object_store(&context.config.object_store)?;
+            tokio::spawn(object_store_probe::probe_object_store(context.clone(), store));
             log_probe::spawn_log_probe(context.clone())?;
         }
         if context.node.role != Role::ObjectStore {

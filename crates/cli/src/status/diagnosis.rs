@@ -5,10 +5,7 @@ use time::OffsetDateTime;
 use waterline_protocol::config::Settings;
 use waterline_protocol::{ClusterConfig, Role};
 
-use super::{
-    CERTIFICATE_EXPIRY_METRIC, CONFIG_INVALID_METRIC, ClusterStatus, NodeState, NodeSummary,
-    OBJECT_STORE_REACHABLE_METRIC,
-};
+use super::{CERTIFICATE_EXPIRY_METRIC, CONFIG_INVALID_METRIC, ClusterStatus, NodeState, NodeSummary};
 
 /// For log nodes only, since page servers fill their budgets with cached rows.
 const DISK_WARNING_PERCENT: u64 = 50;
@@ -24,21 +21,18 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             problems.extend(describe_outage(role).map(|effect| format!("No {role} node is running, so {effect}.")));
         }
     }
-    if let Some(node) = status.nodes.iter().find(|node| node.metrics.get(OBJECT_STORE_REACHABLE_METRIC) == Some(&0.0)) {
-        problems.push(format!(
-            "The object store does not serve {}, so cold reads fail and tiering is paused. Check the service, the \
-             network and the credentials.",
-            node.name
-        ));
-    }
+    problems.extend(describe_object_store_problem(status));
     let limit_seconds = settings.max_staleness_seconds;
     if let Some(lag_seconds) = status.analytics_lag_seconds.filter(|&lag| lag > limit_seconds as f64 / 2.0) {
         problems.push(format!(
             "Analytics lag is {lag_seconds:.0} s, and the catalog refuses requests above {limit_seconds} s. \
              Check the transcoder, the metadata service and the object store."
         ));
+    } else {
+        problems.extend(status.nodes.iter().filter_map(|node| describe_stale_catalog(node, limit_seconds)));
     }
     problems.extend(status.nodes.iter().filter_map(describe_node_problem));
+    problems.extend(list_unreachable_peers(status));
     problems.extend(describe_invalidated_slots(status));
     problems.extend(describe_certificate_expiry(status));
     problems.extend(describe_invalid_config(status));
@@ -57,6 +51,43 @@ pub(super) fn describe_unconfigured_member(config: &ClusterConfig, name: &str) -
 pub(super) fn list_bottlenecks(node: &NodeSummary) -> impl Iterator<Item = String> {
     let own_limit = node.status.bottleneck.as_ref().map(|cause| format!("{} limits the rate: {cause}.", node.name));
     node.status.degraded_links.iter().cloned().chain(own_limit)
+}
+
+fn describe_object_store_problem(status: &ClusterStatus) -> Option<String> {
+    let nodes: Vec<_> = status.nodes.iter().filter(|node| node.lacks_object_store()).collect();
+    let names: Vec<_> = nodes.iter().map(|node| &*node.name).collect();
+    let pauses_tiering = nodes.iter().any(|node| node.leader);
+    (!nodes.is_empty()).then(|| {
+        format!(
+            "The object store does not serve {}, so cold reads fail there{}. Check the service, the network and the \
+             credentials.",
+            names.join(", "),
+            if pauses_tiering { " and tiering is paused" } else { "" }
+        )
+    })
+}
+
+fn describe_stale_catalog(node: &NodeSummary, limit_seconds: u64) -> Option<String> {
+    let lag_seconds = node.status.analytics_lag_seconds.filter(|&lag| lag >= limit_seconds as f64)?;
+    Some(format!(
+        "The catalog of {} lags by {lag_seconds:.0} s, so it refuses requests. Check its links to the log and the \
+         object store.",
+        node.name
+    ))
+}
+
+/// A peer that does not run has a problem of its own.
+fn list_unreachable_peers(status: &ClusterStatus) -> impl Iterator<Item = String> {
+    let running_nodes = || status.nodes.iter().filter(|node| node.is_running());
+    running_nodes().flat_map(move |node| {
+        running_nodes().filter_map(|peer| {
+            let (name, peer_name, cause) = (&node.name, &peer.name, node.status.unreachable_peers.get(&peer.name)?);
+            Some(format!(
+                "{name} cannot connect to {peer_name} ({cause}), so DDL on {name} is slow and fails the open \
+                 transactions of {peer_name}. Check that link and the certificate of {peer_name}."
+            ))
+        })
+    })
 }
 
 fn describe_invalidated_slots(status: &ClusterStatus) -> Option<String> {

@@ -38,11 +38,11 @@ fn format_postgres_url(config: &ClusterConfig, node: &NodeConfig, password: Opti
     format!("postgresql://postgres{password}@{}/{DEFAULT_DATABASE}{tls_parameters}", node.address)
 }
 
-/// Where one node of several is named, it is the first for which `is_running` holds.
-pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool) -> Endpoints {
+/// Where one node of several is named, it is the first with the lowest `rank_node`.
+pub fn list_endpoints<R: Ord>(config: &ClusterConfig, rank_node: impl Fn(&str) -> R) -> Endpoints {
     let (http_scheme, flight_scheme) =
         (config.get_http_scheme(), if config.tls.is_some() { "grpc+tls" } else { "grpc" });
-    let find_node = |role| config.iter_nodes(role).min_by_key(|node| !is_running(&node.name));
+    let find_node = |role| config.iter_nodes(role).min_by_key(|node| rank_node(&node.name));
     let format_flight_sql_uri = |node: &NodeConfig| format!("{flight_scheme}://{}", node.address);
     Endpoints {
         postgres_urls: config.iter_nodes(Role::Compute).map(|node| format_postgres_url(config, node, None)).collect(),

@@ -125,7 +125,7 @@ pub async fn print_status(arguments: &StatusArguments) -> Result<()> {
         tokio::time::sleep(POLL_INTERVAL).await;
     };
     let is_healthy = status.problems.is_empty();
-    let endpoints = list_endpoints(&config, |name| status.is_node_running(name));
+    let endpoints = list_endpoints(&config, |name| status.rank_node(name));
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&JsonOutput { status, endpoints })?);
     } else {
@@ -216,13 +216,22 @@ async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster:
 }
 
 impl ClusterStatus {
-    pub fn is_node_running(&self, name: &str) -> bool {
-        self.nodes.iter().any(|node| &*node.name == name && node.is_running())
+    /// Returns a key by which the nodes that are most likely to serve a client sort first.
+    pub fn rank_node(&self, name: &str) -> impl Ord + use<> {
+        let node = self.nodes.iter().find(|node| &*node.name == name && node.is_running());
+        (
+            node.is_none(),
+            node.map(|node| (node.status.refuses_clients, node.lacks_object_store(), node.problem.is_some())),
+        )
     }
 }
 
 impl NodeSummary {
     fn is_running(&self) -> bool {
         self.state == NodeState::Running
+    }
+
+    fn lacks_object_store(&self) -> bool {
+        self.metrics.get(OBJECT_STORE_REACHABLE_METRIC) == Some(&0.0)
     }
 }

@@ -1,6 +1,7 @@
 //! Storage settings for engines, with temporary credentials that read one table's objects and nothing else.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,9 +10,10 @@ use object_store::aws::{AwsAuthorizer, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
 use quick_cache::sync::Cache;
 use serde::Deserialize;
+use tokio::sync::Notify;
 use waterline_columnar::{FileName, get_root_uri};
-use waterline_protocol::ClusterConfig;
 use waterline_protocol::analytics::{CREDENTIAL_REUSE_SECONDS, CredentialVending};
+use waterline_protocol::{ClusterConfig, NodeContext};
 use waterline_types::{Result, error};
 
 use super::session_policy::PolicyFormatter;
@@ -20,6 +22,9 @@ use super::table::TableSource;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const CACHED_SESSION_COUNT: usize = 4096;
+const PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// No object has this prefix.
+const PROBE_KEY_PREFIX: &str = "probe";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -51,6 +56,7 @@ pub struct CredentialVendor {
     config: Arc<ClusterConfig>,
     client: HttpClient,
     sessions: Cache<Vec<String>, (Session, Instant)>,
+    has_failed: Notify,
 }
 
 impl CredentialVendor {
@@ -58,7 +64,31 @@ impl CredentialVendor {
         let options = waterline_columnar::create_client_options(&config.object_store)?;
         let client =
             ReqwestConnector::default().connect(&options.with_allow_http(true).with_timeout(REQUEST_TIMEOUT))?;
-        Ok(Self { config, client, sessions: Cache::new(CACHED_SESSION_COUNT) })
+        Ok(Self { config, client, sessions: Cache::new(CACHED_SESSION_COUNT), has_failed: Notify::new() })
+    }
+
+    /// Requests credentials now and after a client's request has failed, and reports failures until one request succeeds.
+    pub async fn probe_vending(&self, context: &NodeContext) -> Infallible {
+        if self.config.analytics.credential_vending == CredentialVending::None {
+            return std::future::pending().await;
+        }
+        loop {
+            // One failure may only mean that this process was paused.
+            let mut is_repeated = false;
+            while let Err(cause) = self.assume_role(&[PROBE_KEY_PREFIX.to_owned()]).await {
+                context.status.lock().credential_problem = std::mem::replace(&mut is_repeated, true).then(|| {
+                    format!(
+                        "the catalog cannot issue credentials, so engines cannot read tables. Check \
+                         object_store.read_only, analytics.sts_endpoint and analytics.role_arn. STS AssumeRole \
+                         failed: {}",
+                        format!("{cause:#}").replace('\n', " ")
+                    )
+                });
+                tokio::time::sleep(PROBE_RETRY_INTERVAL).await;
+            }
+            context.status.lock().credential_problem = None;
+            self.has_failed.notified().await;
+        }
     }
 
     fn create_policy_formatter(&self) -> PolicyFormatter {
@@ -96,6 +126,7 @@ impl CredentialVendor {
             let requested_at = Instant::now();
             let session = self.assume_role(key_prefixes).await;
             session.map(|session| (session, requested_at)).map_err(|cause| {
+                self.has_failed.notify_one();
                 error!(ObjectStore, "object store failed while issuing credentials (STS AssumeRole): {cause:#}")
             })
         };

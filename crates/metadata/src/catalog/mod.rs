@@ -57,6 +57,7 @@ pub async fn serve_catalog(
     let address = context.node.catalog_address.as_deref().context("a metadata node needs a catalog_address")?;
     let listener = StreamListener::bind(address, config.tls.as_ref(), "http/1.1").await?;
     let max_scan_duration = std::time::Duration::from_secs(config.settings.max_scan_seconds);
+    let mut manifests = latest.clone();
     let catalog = Arc::new(Catalog {
         positions: Positions::new(&config.settings, reader.clone(), log, latest),
         grants: GrantChecker::new(store.clone(), reader.clone()),
@@ -69,7 +70,13 @@ pub async fn serve_catalog(
         catalog.positions.get_latest()?;
         reader.load_latest().await.map(drop)
     };
+    let probe_credentials = async {
+        // Until then the object store may be starting, and the node reports that.
+        let _ = manifests.wait_for(Option::is_some).await;
+        catalog.credentials.probe_vending(&context).await
+    };
     tokio::select! {
+        never = probe_credentials => match never {},
         result = rest::serve_requests(listener, catalog.clone()) => Ok(result?),
         never = catalog.positions.track_freshness(&context) => match never {},
         never = catalog.publisher.collect_garbage_periodically(check_bucket) => match never {},

@@ -95,6 +95,7 @@ impl Positions {
             metrics::gauge!("waterline_analytics_lag_seconds").set(lag_seconds.unwrap_or(f64::INFINITY));
             {
                 let mut status = context.status.lock();
+                status.refuses_clients = served_lsn.is_none_or(|lsn| self.check_freshness(lsn).is_err());
                 (status.served_lsn, status.analytics_lag_seconds) = (served_lsn, lag_seconds);
             }
             drop(tokio::time::timeout(POLL_INTERVAL, latest.changed()).await);

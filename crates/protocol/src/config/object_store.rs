@@ -37,12 +37,21 @@ impl ObjectStoreConfig {
             Err("expected a URL that starts with https:// or http://")
         } else if url.contains(char::is_whitespace) {
             Err("contains whitespace")
+        } else if !is_request_url(url) {
+            Err("expected a host, a port up to 65535, and no query or fragment")
         } else if is_remote_http_url(url) && !self.allow_http {
             Err("http:// to another machine is unencrypted; use https://, or set object_store.allow_http = true")
         } else {
             Ok(())
         }
     }
+}
+
+/// Returns whether a path can be appended to `url`, and both parsers of the HTTP client accept the result.
+pub(super) fn is_request_url(url: &str) -> bool {
+    let url = format!("{}/key", url.trim_end_matches('/'));
+    url.parse::<http::Uri>().is_ok_and(|uri| uri.host().is_some() && uri.path().ends_with("/key"))
+        && url::Url::parse(&url).is_ok()
 }
 
 /// Returns whether requests to `url` may cross a network unencrypted.

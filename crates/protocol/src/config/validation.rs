@@ -6,6 +6,7 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Result, anyhow};
 use bytesize::ByteSize;
 
+use super::object_store::is_request_url;
 use super::parsing::{list_keys, parse_toml};
 use super::{ClusterConfig, NodeConfig, Role, is_loopback_host, split_address};
 use crate::analytics::{CredentialVending, MAX_SCAN_SECONDS_WITH_STS};
@@ -84,6 +85,17 @@ fn check_object_store(config: &ClusterConfig) -> Result<(), Mistake> {
     for (path, name) in [("object_store.bucket", &store.bucket), ("object_store.region", &store.region)] {
         require(!name.contains(char::is_whitespace), path, "contains whitespace")?;
     }
+    let bucket_url = format!("{}/{}", store.endpoint.trim_end_matches('/'), store.bucket);
+    require(is_request_url(&bucket_url), "object_store.bucket", "contains a character that a URL cannot hold")?;
+    let keys = [("read_write", store.read_write.get_key()), ("read_only", store.read_only.as_ref())];
+    let key_ids =
+        keys.into_iter().filter_map(|(name, key)| Some((format!("{name}.access_key_id"), &key?.access_key_id)));
+    for (key, text) in key_ids.chain([("region".to_owned(), &store.region)]) {
+        let is_valid = http::HeaderValue::from_str(text).is_ok();
+        require(is_valid, &format!("object_store.{key}"), "contains a line break or another control character")?;
+    }
+    object_store::path::Path::parse(&store.prefix)
+        .map_err(|cause| ("object_store.prefix".to_owned(), cause.to_string()))?;
     require(!store.prefix.contains(['*', '?', '$']), "object_store.prefix", "*, ? and $ are special in access policies")
 }
 

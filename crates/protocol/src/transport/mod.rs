@@ -20,7 +20,7 @@ pub use server::UntypedResponder;
 pub use server::{Listener, ReplyBatch, Responder, serve_stream};
 #[doc(hidden)]
 pub use stream_listener::{AcceptedStream, StreamListener};
-pub use tls_files::{create_tls_reloader, verify_certificate};
+pub use tls_files::{create_tls_reloader, load_tls, verify_certificate};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

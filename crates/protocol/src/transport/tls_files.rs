@@ -26,7 +26,7 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(convert_pem_error(path))
 }
 
-pub(super) fn load_tls(config: &TlsConfig) -> Result<(TlsConnector, TlsAcceptor)> {
+pub fn load_tls(config: &TlsConfig) -> Result<(TlsConnector, TlsAcceptor)> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let client = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()

@@ -3,6 +3,7 @@
 //! Invariant: a data merge reads its inputs at one watermark, and carries every delete above that watermark onto its
 //! outputs. The manifest refuses an edit that changes a table's live row count, so a missed delete cannot be published.
 
+mod failures;
 mod merge_data;
 mod merge_deletes;
 mod node;

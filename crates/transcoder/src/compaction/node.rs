@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_columnar::manifest::rpc::{
     BeginCompactionCommit, CancelCompaction, ClaimCompaction, CompactionBatch, CompactionJob, CompactionKind,
@@ -17,6 +18,7 @@ use waterline_protocol::transport::Transport;
 use waterline_protocol::{LogClient, NodeContext, Role};
 use waterline_types::{Error, ErrorKind, Result};
 
+use super::failures::FailedJobs;
 use super::{DataMerge, Merge, MergeOptions, merge_delete_files};
 use crate::TargetStore;
 
@@ -35,6 +37,7 @@ struct Compactor {
     context: NodeContext,
     target: TargetStore,
     metadata: SingletonClient<MetadataRequest>,
+    failed_jobs: Mutex<FailedJobs>,
 }
 
 /// Runs the compactor role until the process ends.
@@ -53,7 +56,9 @@ pub fn run_compactor(context: NodeContext) -> anyhow::Result<()> {
         target,
         metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
         context,
+        failed_jobs: Mutex::default(),
     });
+    runtime.spawn(compactor.clone().follow_failed_jobs());
     compactor.context.status.lock().is_ready = true;
     let core_count = std::thread::available_parallelism()?.get() as u64;
     let mut workers = tokio::task::JoinSet::new();
@@ -81,17 +86,32 @@ impl Compactor {
                 result = self.run_batch(job_id, &batch) => result,
                 Ok(error) = renewal => Err(error),
             };
-            self.context.status.lock().problem = None;
             self.target.sweep_caches();
             if let Err(error) = result {
                 tracing::info!(%error, "abandoned a compaction");
                 metrics::counter!("waterline_compactions_abandoned_total").increment(1);
                 if !matches!(error.kind, ErrorKind::Canceled | ErrorKind::SerializationFailure | ErrorKind::Unavailable)
                 {
-                    self.context.status.lock().problem = Some(format!("cannot compact: {error}"));
+                    self.update_failed_jobs(|jobs| jobs.insert_jobs(&batch.jobs, &error));
                     tokio::time::sleep(ERROR_BACKOFF).await;
                 }
                 let _ = self.metadata.call_active(&CancelCompaction(job_id)).await;
+            }
+        }
+    }
+
+    fn update_failed_jobs(&self, update: impl FnOnce(&mut FailedJobs)) {
+        let mut jobs = self.failed_jobs.lock();
+        update(&mut jobs);
+        self.context.set_problem(jobs.describe_problem());
+    }
+
+    async fn follow_failed_jobs(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let has_failures = self.failed_jobs.lock().describe_problem().is_some();
+            if has_failures && let Ok(manifest) = self.target.manifests.load_latest().await {
+                self.update_failed_jobs(|jobs| jobs.remove_obsolete_jobs(&manifest));
             }
         }
     }
