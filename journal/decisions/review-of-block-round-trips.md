@@ -9,8 +9,8 @@ No duplicate key, lost update or stale result was found. The tests are in `tests
 | Deleting and inserting a claimed key in a savepoint that is rolled back | The claim stays |
 | An insert after another node has replaced its function | It uses the new definition |
 | A repeated SELECT or FOR UPDATE under row security, while another node replaces the policy's function and updates the row | Current results; no test was kept |
-| `waterline load` into another table, which the block then writes | **Open:** COMMIT fails with 40001 |
-| Locking an absent key in a paused node's range | **Open:** UPDATE and FOR UPDATE waited 0.5 s. The one FOR UPDATE NOWAIT that was tried took 5 ms |
+| `waterline load` into another table, which the block then writes | COMMIT failed with 40001, since [fixed](../bugs/open_claims.md) |
+| Locking an absent key in a paused node's range | UPDATE and FOR UPDATE waited 0.5 s, since [fixed](../bugs/open_claims.md). The one FOR UPDATE NOWAIT that was tried took 5 ms |
 
 **The 40001.** The log compares `reservation_lsn` with the attachments of all tables of the commit, and a block cannot run again. It should compare only the reserved tables.
 Omitting the position is not known to be safe: DDL exempts some nodes from its table lock, so it does not recall their reservations.

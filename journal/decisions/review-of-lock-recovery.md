@@ -21,8 +21,9 @@ advances `first_valid_epoch`. The new test covers the second path with the defau
 
 ## Open
 
-Each can only fail a transaction. The last two come from reading, and were not reproduced.
+Each can only fail a transaction. The last comes from reading, and was not reproduced.
 
 - During any move, a compute node that has not reported is fenced after 0.6 s of silence, even if it holds no lock in the moved shards.
 - A commit under a session's advisory lock that has no lock of its own, such as an insert into a table without a key, fails with 40001 if the lock's shard moves while it is in flight. `get_status` takes a transaction without grants for unrecoverable.
-- A revoked provisional lock is still reported, so after a failover it can block the row's real holder, or deadlock with it.
+
+A third item, the report of revoked provisional locks, is [fixed](../bugs/revoked_lock_blocks_holder_after_failover.md).

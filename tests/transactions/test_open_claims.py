@@ -165,11 +165,6 @@ def test_claim_uses_a_function_that_another_node_has_replaced(sessions: list[Ses
         assert block.run(f"INSERT INTO lines VALUES ({order_id}, get_amount()) RETURNING number") == str(number)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="other: A block with a reserved insert gets 40001 if it writes a table loaded during the reservation",
-)
 def test_claim_commits_after_files_are_attached_to_another_table(
     shared_cluster: Cluster, sessions: list[Session], tmp_path: Path
 ):
@@ -217,11 +212,6 @@ def test_recalled_claims_survive_a_failover(start_cluster):
             assert get_summary(result) == "23505"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="other: A lock on an absent key in a silent node's reserved range waits until that node is fenced",
-)
 def test_absent_key_lock_ignores_a_silent_node(shared_cluster: Cluster, sessions: list[Session]):
     block, _, remote = sessions
     order_id = begin_with_claims(block)

@@ -10,8 +10,8 @@ const MIB: u64 = 1024 * 1024;
 const FIXED_MEMORY_BYTES: u64 = 192 * MIB;
 /// Replay pauses while this many frozen memory tables wait for a flush.
 const MAX_FROZEN_TABLE_COUNT: u64 = 3;
-/// A key hash in a hash set that has just grown.
-const KEY_HASH_BYTES: u64 = 20;
+/// A key hash and a request number, in a hash map that has just grown.
+const KEY_HASH_BYTES: u64 = 30;
 /// A cold read of a row holds a page of each column until the last one arrives.
 const COLD_READ_BYTES: u64 = MIB / 2;
 const MIN_COLD_READ_COUNT: u64 = 32;

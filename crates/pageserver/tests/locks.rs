@@ -15,8 +15,8 @@ use waterline_protocol::page::{
     WaitEdge, WaitGraph, get_commit_lock_table,
 };
 use waterline_types::{
-    Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
-    TransactionId,
+    ClusterVersion, Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder,
+    TableId, TransactionId,
 };
 
 const SESSION: SessionId = SessionId(1);
@@ -716,6 +716,37 @@ fn escalated_rows_are_released_with_their_own_requests() {
     assert_eq!(owner.release_requests(1, 2, 2), [(3, Ok(()))]);
     assert_eq!(owner.release_requests(1, 2, 3), [(4, Ok(())), (5, Ok(()))]);
     assert_eq!(owner.commit_transaction(1), [(2, Ok(()))]);
+}
+
+#[test]
+fn rollback_to_a_savepoint_releases_all_later_escalated_rows() {
+    // The lower limit is exceeded after the savepoint.
+    for max_key_hash_count in [1_000_000, 30_000] {
+        let mut owner = Owner::with_limits(1000, max_key_hash_count);
+        owner.send_request(build_request(1, 1, [0, 99_999], Update));
+        for number in 2..100 {
+            let start = i64::from(number - 2) * 1000;
+            owner.send_request(build_request(1, number, start..start + 1000, Update));
+        }
+        owner.release_requests(1, 2, 99);
+        assert_eq!(owner.send_request(build_request(2, 1, (1..99_999).step_by(997), Update)), GRANTED);
+        assert_eq!([owner.lock_row(3, 1, 0, Update), owner.lock_row(4, 1, 99_999, Update)], [None, None]);
+    }
+}
+
+#[test]
+fn nothing_outlasts_its_epoch() {
+    let mut owner = Owner::new();
+    owner.0.set_cluster_version(ClusterVersion(5));
+    let build_routed_request = |slot, ids, lsn| Lock { min_lsn: Lsn(lsn), ..build_request(slot, 1, ids, Increment) };
+    assert_eq!(owner.send_request(Lock { wait: LockWait::Revocable, ..build_routed_request(1, 0..1, 2) }), GRANTED);
+    assert_eq!(owner.send_request(build_routed_request(2, 1..200, 2)), GRANTED);
+    assert_eq!(owner.0.list_active_transactions().len(), 2);
+    owner.0.set_epochs(vec![Some(Epoch(4)); SHARD_COUNT]);
+    assert_eq!(owner.send_request(build_routed_request(3, 0..1, 3)), Some(Err(ErrorKind::WrongNode)));
+    assert!(owner.0.list_active_transactions().is_empty());
+    let request = Lock { min_lsn: Lsn(4), ..build_request(3, 1, [0], Update) };
+    assert!(owner.0.acquire_locks(request, ()).unwrap().result.unwrap().reservations.is_empty());
 }
 
 #[test]

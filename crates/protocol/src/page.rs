@@ -252,6 +252,7 @@ pub struct Lock {
     pub replaced_number: Option<u32>,
     /// The owner applies this position first. It must cover any commit that wrote a target without locking it and,
     /// if the request does not wait, any commit whose locks the caller expects to be gone.
+    /// It also covers the layout that routes the request. From cluster version 5, an owner of a later epoch refuses that.
     pub min_lsn: Lsn,
 }
 
@@ -360,6 +361,7 @@ pub struct ValidateReads {
     pub ranges: Vec<(TableId, KeyRange)>,
     pub snapshot_lsn: Lsn,
     /// The owner applies this position first, so that it sees the changes that were acknowledged before the commit.
+    /// Like [`Lock::min_lsn`], it covers the layout that routes the request.
     pub min_lsn: Lsn,
     /// The ranges neither wait for nor block these sessions, whose writers the caller has excluded by other means.
     pub exempt_sessions: Vec<SessionId>,
@@ -422,7 +424,7 @@ pub struct RecoveredLocks {
     pub recovered_shards: ShardSet,
 }
 
-/// Releases the locks of reported transactions that have ended. `min_lsn` covers their commits, and is applied first.
+/// Releases the locks and reservations of transactions that have ended. `min_lsn` covers their commits, and is applied first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EndTransactions {
     pub transactions: Vec<TransactionId>,

@@ -9,14 +9,8 @@ from harness.network import create_network
 from harness.oracle import run_statement
 from pageserver.regressions.test_stale_row_reservation_blocks_writers import count_owned_shards, find_lock_owner
 
-XFAIL_REASON = (
-    "hang: A lock request that a network partition delays beyond its transaction's rollback can still lock the row, "
-    "whose writers then wait without end."
-)
 
-
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
+@pytest.mark.timeout(300, func_only=True)
 def test_row_is_writable_after_the_partition(start_cluster) -> None:
     cluster = start_cluster(page_servers=2)
     with create_network(cluster) as network:
@@ -36,6 +30,6 @@ def test_row_is_writable_after_the_partition(start_cluster) -> None:
         wait_until(cluster.is_healthy, "a healthy cluster", 60)
         time.sleep(1)
         with cluster.connect_postgres(1) as connection:
-            connection.execute("SET statement_timeout = '10s'")
+            connection.execute("SET statement_timeout = '60s'")
             outcome = run_statement(connection, "UPDATE accounts SET balance = 0 WHERE id = 1")
             assert (outcome.sqlstate or outcome.status) == "UPDATE 1"

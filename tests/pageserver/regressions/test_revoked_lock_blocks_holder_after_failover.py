@@ -4,10 +4,6 @@ import pytest
 
 from harness.sessions import STATEMENT_TIMEOUT_SECONDS, open_sessions
 
-XFAIL_REASON = (
-    "other: After a page server failover, a transaction can wait for a row that it holds, and get 40P01, if a running "
-    "bulk UPDATE had locked that row ahead and given it up."
-)
 # `pause_at_row` waits at the third row until the creating session releases its advisory lock.
 SCHEMA = """
     CREATE TABLE jobs (id int PRIMARY KEY, cost int);
@@ -17,8 +13,7 @@ SCHEMA = """
     SELECT pg_advisory_lock(2048)"""
 
 
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
+@pytest.mark.timeout(300, func_only=True)
 def test_holder_updates_its_row(start_cluster) -> None:
     cluster = start_cluster(page_servers=2)
     with open_sessions(cluster, 0, 1) as (updater, worker):

@@ -1,21 +1,20 @@
 """A statement on a shard whose replicas are silent fails after `retry_timeout_ms`, also if that is short."""
 
+import psycopg
 import pytest
 
+from harness import wait_until
 from harness.oracle import run_statement
 
-XFAIL_REASON = (
-    "hang: With a `retry_timeout_ms` of about 3 s or less, a statement whose page servers do not respond is retried "
-    "without end instead of failing with 58000."
-)
-STATEMENT_TIMEOUT_SECONDS = 15
+STATEMENT_TIMEOUT_SECONDS = 60
 
 
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
+@pytest.mark.timeout(300, func_only=True)
 def test_silent_page_servers(start_cluster) -> None:
     cluster = start_cluster({"settings.retry_timeout_ms": 2000}, computes=1)
-    cluster.query("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders SELECT generate_series(1, 100)")
+    # The short timeout also applies to this statement.
+    schema = "CREATE TABLE IF NOT EXISTS orders AS SELECT generate_series(1, 100) AS id"
+    wait_until(lambda: cluster.query(schema) is not None, "the table", 60, ignored_errors=(psycopg.Error,))
     names = cluster.get_node_names("pageserver")
     with cluster.connect_postgres() as connection:
         connection.execute(f"SET statement_timeout = '{STATEMENT_TIMEOUT_SECONDS}s'".encode())

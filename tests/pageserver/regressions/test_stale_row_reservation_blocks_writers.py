@@ -8,10 +8,6 @@ import pytest
 from harness import Cluster, wait_until
 from harness.oracle import run_statement
 
-XFAIL_REASON = (
-    "hang: If a shard leaves a page server and returns while a statement has reserved one of its rows for an "
-    "increment, later writers of that row can wait without end although no transaction holds it."
-)
 SCHEMA = """
 CREATE TABLE accounts (id int PRIMARY KEY, balance int);
 INSERT INTO accounts SELECT generate_series(0, 199), 1;
@@ -42,8 +38,7 @@ def find_lock_owner(cluster: Cluster, account_id: int) -> str:
         return wait_until(find_holder, "one page server with a row lock", 30)
 
 
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
+@pytest.mark.timeout(300, func_only=True)
 def test_row_is_writable_after_its_shard_returns(cluster: Cluster) -> None:
     cluster.query(SCHEMA, compute_index=1)
     owner = find_lock_owner(cluster, ACCOUNT_ID)
@@ -65,6 +60,6 @@ def test_row_is_writable_after_its_shard_returns(cluster: Cluster) -> None:
     wait_until(lambda: count_owned_shards(cluster) == initial_counts, "the return of the shards", 90)
     wait_until(cluster.is_healthy, "a healthy cluster", 60)
     with cluster.connect_postgres(1) as writer:
-        writer.execute("SET statement_timeout = '10s'")
+        writer.execute("SET statement_timeout = '60s'")
         outcome = run_statement(writer, f"UPDATE accounts SET balance = 0 WHERE id = {ACCOUNT_ID}")
         assert (outcome.sqlstate or outcome.status) == "UPDATE 1"

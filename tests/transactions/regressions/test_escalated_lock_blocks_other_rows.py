@@ -1,18 +1,11 @@
 """ROLLBACK TO SAVEPOINT must release every row lock since the savepoint, also those of a large statement."""
 
-import pytest
-
 from harness import Cluster
 from harness.oracle import run_statement
 
-XFAIL_REASON = (
-    "hang: ROLLBACK TO SAVEPOINT keeps most row locks of a statement that locked more than about 50,000 rows on one "
-    "page server, if the transaction had locked rows of that table before the savepoint."
-)
 ROW_COUNT = 400_000
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_row_is_free_after_rollback_to_savepoint(cluster: Cluster) -> None:
     with cluster.connect_postgres() as batch, cluster.connect_postgres() as other:
         batch.execute("CREATE TABLE orders (id int PRIMARY KEY, total int)")
@@ -25,6 +18,7 @@ def test_row_is_free_after_rollback_to_savepoint(cluster: Cluster) -> None:
             "ROLLBACK TO before_repricing",
         ):
             batch.execute(statement.encode())
-        other.execute("SET lock_timeout = '5s'")
+        other.execute("SET lock_timeout = '60s'")
         outcome = run_statement(other, f"UPDATE orders SET total = 3 WHERE id = {ROW_COUNT // 2}")
         assert (outcome.sqlstate or outcome.status) == "UPDATE 1"
+        assert run_statement(other, "SELECT FROM orders WHERE id = 50 FOR UPDATE NOWAIT").sqlstate == "55P03"

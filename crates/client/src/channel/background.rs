@@ -1,6 +1,7 @@
 //! The requests of a large transaction that run while its caller continues: locks and intents.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::task::Poll;
 
 use tokio_util::task::AbortOnDropHandle;
@@ -18,13 +19,22 @@ type Task<T> = AbortOnDropHandle<Result<T>>;
 
 #[derive(Default)]
 pub(super) struct BackgroundRequests {
-    locks: Option<Task<Grant>>,
+    /// With its request number.
+    locks: Option<(u32, Task<Grant>)>,
     /// Oldest first.
     intents: VecDeque<Task<()>>,
     pub files: Option<super::files::FileTransfer>,
 }
 
 impl BackgroundRequests {
+    /// Must precede the release of `request_numbers`, so that the lock registry records no grant of theirs afterwards.
+    pub async fn cancel_locks(&mut self, request_numbers: &RangeInclusive<u32>) {
+        if let Some((_, task)) = self.locks.take_if(|(number, _)| request_numbers.contains(number)) {
+            task.abort();
+            let _ = task.await;
+        }
+    }
+
     /// Waits until at most `max_count` intents are unconfirmed.
     pub async fn wait_for_intents(&mut self, max_count: usize) -> Result<()> {
         while self.intents.len() > max_count {
@@ -44,18 +54,19 @@ impl Channel {
         let targets: Vec<_> = checks.into_iter().map(build_check_target).chain(targets).collect();
         let id = transaction.create_lock_call(client, request_number, &targets).transaction;
         let task_client = client.clone();
-        transaction.background.locks = Some(AbortOnDropHandle::new(client.0.runtime.spawn(async move {
+        let task = client.0.runtime.spawn(async move {
             // The position shows which owners are deposed, and the schema that the others must have applied.
             task_client.fetch_read_position().await?;
             let call = LockCall { min_lsn, provisional_wait, ..LockCall::new(&task_client, id, request_number) };
             call.lock_targets(&targets, WaitPolicy::NoWait).await
-        })));
+        });
+        transaction.background.locks = Some((request_number, AbortOnDropHandle::new(task)));
         Reply::Done
     }
 
     pub(super) async fn finish_locks(&mut self) -> Result<Reply> {
         let (client, transaction) = self.get_or_begin_transaction();
-        let Some(task) = transaction.background.locks.take() else { return Ok(Reply::AttemptFailed) };
+        let Some((_, task)) = transaction.background.locks.take() else { return Ok(Reply::AttemptFailed) };
         let Ok(Ok(Grant { epochs, versions, applied_lsn, .. })) = task.await else {
             return Ok(Reply::AttemptFailed);
         };

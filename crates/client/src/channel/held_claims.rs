@@ -61,6 +61,16 @@ impl HeldClaims {
         result.map_err(|_| error!(Unavailable, "no page server locked the inserted keys within {timeout:?}"))
     }
 
+    /// The log rejects the commit if any of its tables had files attached above a claim's position, although only the claim's
+    /// own table matters. So this moves the positions past the other attachments.
+    pub async fn advance_positions(&mut self, client: &Client) -> Result<()> {
+        if self.claims.iter().any(|(claim, _)| claim.reservation_lsn < client.0.router.get_schema_lsn()) {
+            let control = Box::pin(client.fetch_control_state()).await?;
+            self.claims.iter_mut().for_each(|(claim, _)| claim.advance_position(&control));
+        }
+        Ok(())
+    }
+
     /// Adds the reservations that the commit relies on.
     pub fn add_reservations(&self, validation_set: &mut ValidationSet) {
         for (claim, open_claims) in &self.claims {
@@ -89,7 +99,8 @@ impl OpenTransaction {
             let row = HeldRow { table: target.table, key: target.key[..].into(), mode: target.mode, request_number };
             let targets = std::iter::once((claim.shard_epoch.0, &target));
             let registry = &client.0.session.lock_registry;
-            let register_claim = || registry.record_rows(id, request_number, &smallvec![claim.shard_epoch], targets);
+            let register_claim =
+                || registry.record_rows(id, request_number, false, &smallvec![claim.shard_epoch], targets);
             let is_claimed = open_claims.try_add_claim(id, claim, row) && register_claim().is_ok();
             epochs.extend(is_claimed.then_some(claim.shard_epoch));
             !is_claimed

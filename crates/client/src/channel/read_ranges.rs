@@ -29,7 +29,7 @@ impl Channel {
                 shards: *group,
                 ranges: ranges.cloned().collect(),
                 snapshot_lsn,
-                min_lsn: router.get_commit_lsn(),
+                min_lsn: router.get_commit_lsn().max(router.get_layout_lsn()),
                 exempt_sessions: exempt_sessions.to_vec(),
             }
         };

@@ -34,6 +34,7 @@ impl Channel {
     /// Continues in the background after `ROLLBACK_WAIT`, or at once if an earlier release is still there.
     pub(super) async fn release_with_timeout(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {
         let Some(transaction) = &mut self.open_transaction else { return Ok(Reply::Done) };
+        transaction.background.cancel_locks(&request_numbers).await;
         let (client, shards) = (self.client.clone(), transaction.requested_shards);
         let release = Release { transaction: transaction.id, request_numbers: Some(request_numbers.clone()) };
         let mut call = Box::pin(async move { send_release(&client.0.router, shards, &release).await });
@@ -57,6 +58,7 @@ impl Channel {
             let poll =
                 PollLockConflicts { session: transaction.id.session, resolutions: requests.revoke_slots(slot_numbers) };
             let (router, shards) = (&self.client.0.router, transaction.requested_shards);
+            router.get_lock_registry().record_revocations(&poll.resolutions);
             if !poll.resolutions.is_empty() {
                 let call = router.call_shards(shards, Target::LockOwner, |_| poll.clone(), |_, _| Ok(()));
                 let _ = tokio::time::timeout(REVOCATION_TIMEOUT, call).await;

@@ -36,7 +36,7 @@ impl Channel {
             wait: LockWait::Revocable,
             accepts_hand_over: false,
             replaced_number: None,
-            min_lsn: router.get_schema_lsn(),
+            min_lsn: router.get_schema_lsn().max(router.get_layout_lsn()),
         };
         let accept_reply = |_: &ShardSet, LockReply { epochs, applied_lsn, mut versions, .. }| {
             check_epochs(router, &epochs)?;

@@ -14,6 +14,7 @@ use waterline_transaction::lock_slots::{LockSlots, SlotNumber};
 use waterline_types::key::hash_table_key_to_u64;
 use waterline_types::{SessionId, TransactionId};
 
+use super::{LockRegistry, Session};
 use crate::fast_path::FastPath;
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT};
 
@@ -86,19 +87,19 @@ impl ConflictResolver {
     }
 
     /// Resolves the conflicts that `owner` reports. Sends nothing before the client's first provisional request.
-    pub async fn serve_owner(self: Arc<Self>, owner: Arc<Peer<PageRequest>>) {
+    pub async fn serve_owner(self: Arc<Self>, owner: Arc<Peer<PageRequest>>, session: Arc<Session>) {
         let session_changed = self.session_changed.notified();
         if self.session.lock().is_none() {
             session_changed.await;
         }
         loop {
-            self.poll_conflicts(&owner).await;
+            self.poll_conflicts(&owner, &session.lock_registry).await;
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 
     /// Returns when a call fails or the session is replaced.
-    async fn poll_conflicts(&self, owner: &Peer<PageRequest>) {
+    async fn poll_conflicts(&self, owner: &Peer<PageRequest>, registry: &LockRegistry) {
         let mut session_changed = std::pin::pin!(self.session_changed.notified());
         let session = *self.session.lock();
         let Some(session) = session else { return };
@@ -112,6 +113,7 @@ impl ConflictResolver {
             let Ok(conflicts) = reply else { return };
             request.resolutions =
                 conflicts.into_iter().map(|conflict| (conflict, self.resolve_conflict(conflict))).collect();
+            registry.record_revocations(&request.resolutions);
         }
     }
 }

@@ -3,15 +3,19 @@
 //! **Invariant.** A transaction relies only on grants that `record_grant` has accepted, and that accepts none of an epoch
 //! whose end is known. A report is built after that point, so it has every lock that a recoverable transaction relies on.
 //! A lock is removed before its release is sent, so either the report omits it or the release goes to the new owner.
+//! A report also omits revoked provisional locks, which other transactions may hold by then.
 
 use std::ops::RangeInclusive;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use waterline_protocol::page::{
-    EpochChange, HeldLocks, HeldRow, LockTarget, RecoverLocks, RecoveredLocks, ShardEpochs, ValidateReads,
+    EpochChange, HeldLocks, HeldRow, LockConflict, LockTarget, RecoverLocks, RecoveredLocks, Resolution, ShardEpochs,
+    ValidateReads,
 };
 use waterline_types::control::Layout;
+use waterline_types::key::hash_table_key_to_u64;
 use waterline_types::{Epoch, NodeName, Result, SHARD_COUNT, SessionId, ShardId, ShardSet, TransactionId, error};
 
 /// About 150,000 rows with short keys. A transaction that exceeds either limit is not recoverable.
@@ -31,19 +35,32 @@ struct ShardState {
     first_valid_epoch: Epoch,
 }
 
+struct RecordedRow {
+    shard: ShardId,
+    /// That of the grant.
+    epoch: Epoch,
+    is_provisional: bool,
+    row: HeldRow,
+}
+
+/// A key hash, and the requests whose provisional locks on that key are revoked.
+type Revocation = (u64, RangeInclusive<u32>);
+
 #[derive(Default)]
 struct SlotLocks {
     transaction: Option<TransactionId>,
     is_recoverable: bool,
     is_reported: bool,
-    /// In the order of their request numbers, each with the epoch of its grant.
-    rows: Vec<(ShardId, Epoch, HeldRow)>,
+    /// In the order of their request numbers.
+    rows: Vec<RecordedRow>,
+    /// A revocation can precede the record of its grant, so it removes no row.
+    revocations: Vec<Revocation>,
     ranges: Vec<(ShardEpochs, ValidateReads)>,
     byte_count: usize,
 }
 
-fn get_row_bytes((_, _, row): &(ShardId, Epoch, HeldRow)) -> usize {
-    size_of::<(ShardId, Epoch, HeldRow)>() + if row.key.spilled() { row.key.len() } else { 0 }
+fn get_row_bytes(RecordedRow { row, .. }: &RecordedRow) -> usize {
+    size_of::<RecordedRow>() + if row.key.spilled() { row.key.len() } else { 0 }
 }
 
 fn get_range_bytes((epochs, request): &(ShardEpochs, ValidateReads)) -> usize {
@@ -54,13 +71,23 @@ fn get_range_bytes((epochs, request): &(ShardEpochs, ValidateReads)) -> usize {
 impl SlotLocks {
     fn discard_locks(&mut self) {
         (self.is_recoverable, self.byte_count, self.ranges) = (false, 0, Vec::new());
+        self.revocations = Vec::new();
         self.rows.clear();
         self.rows.shrink_to(RETAINED_ROW_COUNT);
     }
 
     fn select_locks(&self, is_selected: impl Fn(ShardId, Epoch) -> bool) -> Option<HeldLocks> {
-        let rows = self.rows.iter().filter(|(shard, epoch, _)| is_selected(*shard, *epoch));
-        let rows: Vec<_> = rows.map(|(_, _, row)| row.clone()).collect();
+        let mut revoked_requests = HashMap::<u64, Vec<_>>::default();
+        self.revocations
+            .iter()
+            .for_each(|(key_hash, numbers)| revoked_requests.entry(*key_hash).or_default().push(numbers));
+        let is_revoked = |row: &HeldRow| {
+            let requests = revoked_requests.get(&hash_table_key_to_u64(row.table, &row.key));
+            requests.into_iter().flatten().any(|numbers| numbers.contains(&row.request_number))
+        };
+        let rows = self.rows.iter().filter(|each| is_selected(each.shard, each.epoch));
+        let rows = rows.filter(|each| !(each.is_provisional && is_revoked(&each.row)));
+        let rows: Vec<_> = rows.map(|each| each.row.clone()).collect();
         let select_shards = |(epochs, request): &(ShardEpochs, ValidateReads)| {
             let epochs = epochs.iter().filter(|(shard, epoch)| is_selected(*shard, *epoch));
             let shards: ShardSet = epochs.map(|&(shard, _)| shard).collect();
@@ -151,18 +178,19 @@ impl LockRegistry {
         &self,
         id: TransactionId,
         request_number: u32,
+        is_provisional: bool,
         epochs: &ShardEpochs,
         targets: impl Iterator<Item = (ShardId, &'a LockTarget)>,
     ) -> Result<()> {
         self.record_grant(id, epochs, |locks| {
             let (old_count, rows) = (locks.rows.len(), &mut locks.rows);
-            let index = rows.partition_point(|(_, _, row)| row.request_number <= request_number);
+            let index = rows.partition_point(|each| each.row.request_number <= request_number);
             for (shard, LockTarget { table, key, mode, .. }) in targets.filter(|(_, target)| !target.mode.is_probe()) {
                 let Ok(epoch_index) = epochs.binary_search_by_key(&shard, |&(shard, _)| shard) else {
                     return locks.discard_locks();
                 };
                 let row = HeldRow { table: *table, key: key[..].into(), mode: *mode, request_number };
-                rows.push((shard, epochs[epoch_index].1, row));
+                rows.push(RecordedRow { shard, epoch: epochs[epoch_index].1, is_provisional, row });
             }
             locks.byte_count += rows[old_count..].iter().map(get_row_bytes).sum::<usize>();
             rows[index..].rotate_left(old_count - index);
@@ -182,10 +210,22 @@ impl LockRegistry {
         self.record_grant(id, epochs, SlotLocks::discard_locks)
     }
 
+    /// Must precede the sending of `resolutions`.
+    pub fn record_revocations(&self, resolutions: &[(LockConflict, Resolution)]) {
+        for (conflict, resolution) in resolutions {
+            let Resolution::Revoked(numbers) = resolution else { continue };
+            let result = self.record_grant(conflict.holder, &ShardEpochs::new(), |locks| {
+                locks.revocations.push((conflict.key_hash, numbers.clone()));
+                locks.byte_count += size_of::<Revocation>();
+            });
+            result.expect("only an epoch can fail the record");
+        }
+    }
+
     pub fn remove_requests(&self, id: TransactionId, numbers: &RangeInclusive<u32>) {
         self.state.lock().update_locks(id, |SlotLocks { rows, ranges, byte_count, .. }| {
-            let start = rows.partition_point(|(_, _, row)| row.request_number < *numbers.start());
-            let count = rows[start..].partition_point(|(_, _, row)| row.request_number <= *numbers.end());
+            let start = rows.partition_point(|each| each.row.request_number < *numbers.start());
+            let count = rows[start..].partition_point(|each| each.row.request_number <= *numbers.end());
             *byte_count -= rows.drain(start..start + count).map(|row| get_row_bytes(&row)).sum::<usize>();
             let released_ranges = ranges.extract_if(.., |(_, request)| numbers.contains(&request.request_number));
             *byte_count -= released_ranges.map(|entry| get_range_bytes(&entry)).sum::<usize>();
@@ -206,6 +246,10 @@ impl LockRegistry {
             ended_transactions.extend(recorded_id);
             self.transaction_ended.notify_one();
         }
+    }
+
+    pub fn count_locks(&self) -> usize {
+        self.state.lock().slots.iter().map(|locks| locks.rows.len() + locks.ranges.len()).sum()
     }
 
     pub fn take_ended_transactions(&self) -> Vec<TransactionId> {

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use waterline_protocol::page::{EndTransactions, PageRequest};
 use waterline_protocol::transport::Peer;
-use waterline_types::{NodeName, ShardSet};
+use waterline_types::{NodeName, ShardSet, TransactionId};
 
 use super::read_index::ReadIndex;
 use super::{Router, Session, Target};
@@ -32,18 +34,28 @@ pub(super) async fn send_lock_reports(session: Arc<Session>, owner: NodeName, pe
 }
 
 /// A reported transaction may have been decided by a record that the new owner never replayed.
+///
+/// Each batch is retried separately, so that an unreachable owner does not delay the later batches for the other owners.
 pub(super) async fn send_ended_transactions(router: Arc<Router>, read_index: Arc<ReadIndex>) {
-    let registry = router.get_lock_registry();
+    let (registry, mut batches) = (router.get_lock_registry(), FuturesUnordered::new());
     loop {
-        registry.transaction_ended.notified().await;
-        let transactions = registry.take_ended_transactions();
-        let send_request = async || {
-            let min_lsn = read_index.fetch_position().await?.lsn;
-            let build_request = |_: &ShardSet| EndTransactions { transactions: transactions.clone(), min_lsn };
-            router.call_shards(ShardSet::ALL, Target::LockOwner, build_request, |_, ()| Ok(())).await
-        };
-        while !transactions.is_empty() && send_request().await.is_err() {
-            tokio::time::sleep(MAX_RETRY_INTERVAL).await;
+        tokio::select! {
+            biased;
+            () = registry.transaction_ended.notified() => {
+                batches.push(send_batch(&router, &read_index, registry.take_ended_transactions()));
+            }
+            Some(()) = batches.next() => {}
         }
+    }
+}
+
+async fn send_batch(router: &Router, read_index: &ReadIndex, transactions: Vec<TransactionId>) {
+    let send_request = async || {
+        let min_lsn = read_index.fetch_position().await?.lsn;
+        let build_request = |_: &ShardSet| EndTransactions { transactions: transactions.clone(), min_lsn };
+        router.call_shards(ShardSet::ALL, Target::LockOwner, build_request, |_, ()| Ok(())).await
+    };
+    while !transactions.is_empty() && send_request().await.is_err() {
+        tokio::time::sleep(MAX_RETRY_INTERVAL).await;
     }
 }

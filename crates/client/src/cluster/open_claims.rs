@@ -3,8 +3,8 @@
 //! Another transaction must wait for such an insert, so it cannot just abort the reservation. It *recalls* it through a lock
 //! owner instead. This client then installs the open claims there as locks, and logs the abort itself.
 //!
-//! **Invariant.** When `end_open_claims` returns, each claim is a lock at its owner, or its transaction has ended. A commit names
-//! the reservation unless its claims are installed, so the log rejects it if the reservation has ended in any other way.
+//! **Invariant.** A commit names the reservation unless its claims are installed, so the log rejects it if the reservation has
+//! ended in any other way. `end_open_claims` may therefore give up on an owner that does not answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use waterline_types::{ShardSet, TransactionId};
 use super::{Client, Target};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Phase {
@@ -26,6 +27,8 @@ pub enum Phase {
     /// No commit may begin. Its outcome could overtake its claims, which would then displace the next holder of their keys.
     Installing,
     Installed,
+    /// The log has ended the reservation before every owner had confirmed its claims.
+    Revoked,
 }
 
 #[derive(Default)]
@@ -35,9 +38,17 @@ struct TransactionClaims {
     is_committing: bool,
 }
 
+impl TransactionClaims {
+    fn is_installed(&self, installed_shards: &ShardSet) -> bool {
+        self.epochs.iter().all(|&(shard, _)| installed_shards.contains(shard))
+    }
+}
+
 #[derive(Default)]
 struct State {
     phase: Phase,
+    /// The shards whose owners have confirmed `InstallClaims`.
+    installed_shards: ShardSet,
     transactions: BTreeMap<TransactionId, TransactionClaims>,
 }
 
@@ -60,10 +71,22 @@ impl OpenClaims {
 
     /// Must precede the commit of `id`, and be repeated while it returns `Installing`.
     pub fn begin_commit(&self, id: TransactionId) -> Phase {
-        let State { phase, transactions } = &mut *self.0.lock();
+        let State { phase, installed_shards, transactions } = &mut *self.0.lock();
         let Some(claims) = transactions.get_mut(&id) else { return *phase };
         claims.is_committing |= *phase == Phase::Open;
-        if claims.is_committing { Phase::Open } else { *phase }
+        match *phase {
+            _ if claims.is_committing => Phase::Open,
+            Phase::Revoked if claims.is_installed(installed_shards) => Phase::Installed,
+            phase => phase,
+        }
+    }
+
+    /// Must follow the abort record of the reservation.
+    pub fn record_revocation(&self) {
+        let mut state = self.0.lock();
+        if state.phase == Phase::Installing {
+            state.phase = Phase::Revoked;
+        }
     }
 
     /// Returns whether no claim of `id` is or will be installed.
@@ -73,9 +96,16 @@ impl OpenClaims {
         state.phase == Phase::Open
     }
 
-    fn begin_installation(&self, holder: TransactionId) -> InstallClaims {
-        let mut state = self.0.lock();
-        state.phase = Phase::Installing;
+    /// Returns the shards with claims of open transactions that are not installed yet.
+    fn list_pending_shards(&self) -> ShardSet {
+        let state = self.0.lock();
+        let epochs =
+            state.transactions.values().filter(|claims| !claims.is_committing).flat_map(|claims| &claims.epochs);
+        epochs.map(|&(shard, _)| shard).collect::<ShardSet>().subtract(&state.installed_shards)
+    }
+
+    fn build_request(&self, holder: TransactionId) -> InstallClaims {
+        let state = self.0.lock();
         let mut request = InstallClaims { holder, epochs: SmallVec::new(), transactions: Vec::new() };
         for (&transaction, claims) in state.transactions.iter().filter(|(_, claims)| !claims.is_committing) {
             request.epochs.extend_from_slice(&claims.epochs);
@@ -88,16 +118,37 @@ impl OpenClaims {
 }
 
 impl Client {
+    /// Installs the claims of the transactions that are still open, for at most `retry_timeout`.
     pub(super) async fn end_open_claims(&self, holder: TransactionId, claims: &OpenClaims) {
-        let request = claims.begin_installation(holder);
-        let shards = request.epochs.iter().map(|&(shard, _)| shard).collect();
+        let router = &self.0.router;
+        claims.0.lock().phase = Phase::Installing;
         // A new owner ignores the request. It has recovered the claims from the lock registry, or their epoch fails the commit.
-        let install_claims =
-            || self.0.router.call_shards(shards, Target::LockOwner, |_: &ShardSet| request.clone(), |_, ()| Ok(()));
-        while install_claims().await.is_err() {
-            tokio::time::sleep(100 * POLL_INTERVAL).await;
+        let install_claims = async {
+            let build_request = |_: &ShardSet| claims.build_request(holder);
+            let accept_reply = |shards: &ShardSet, ()| {
+                let mut state = claims.0.lock();
+                shards.iter().for_each(|shard| state.installed_shards.insert(shard));
+                Ok(())
+            };
+            while router
+                .call_shards(claims.list_pending_shards(), Target::LockOwner, build_request, accept_reply)
+                .await
+                .is_err()
+            {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let wait_for_rollbacks = async {
+            while !claims.list_pending_shards().is_empty() {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = install_claims => claims.0.lock().phase = Phase::Installed,
+            () = wait_for_rollbacks => claims.0.lock().phase = Phase::Installed,
+            () = tokio::time::sleep(router.retry_timeout) => {}
         }
-        claims.0.lock().phase = Phase::Installed;
         while claims.0.lock().transactions.values().any(|claims| claims.is_committing) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }

@@ -18,12 +18,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use waterline_protocol::page::{RecallReservation, Reservation, ReserveKeys, ReservedKeys};
+use waterline_protocol::page::{EndTransactions, RecallReservation, Reservation, ReserveKeys, ReservedKeys};
 use waterline_types::key::decode_first_int;
 use waterline_types::record::SequenceRange;
 use waterline_types::{
-    Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, Record, Result, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder,
-    TableId, TransactionId, error,
+    ControlState, Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, Record, Result, SHARD_COUNT, SessionId, ShardId,
+    ShardSet, SortOrder, TableId, TransactionId, error,
 };
 
 use super::open_claims::OpenClaims;
@@ -81,6 +81,13 @@ pub(crate) struct Claim {
 impl Claim {
     pub fn covers_key(&self, table: TableId, key: &[u8]) -> bool {
         self.table == table && decode_first_int(key) == Some(self.value)
+    }
+
+    /// Raises `reservation_lsn` to the position of `control`, unless files were attached to the claim's table in between.
+    pub fn advance_position(&mut self, control: &ControlState) {
+        if control.bulk.attachments.get(&self.table).is_none_or(|lsns| lsns.start <= self.reservation_lsn) {
+            self.reservation_lsn = self.reservation_lsn.max(control.lsn);
+        }
     }
 }
 
@@ -247,7 +254,8 @@ impl Client {
             None => tokio::time::sleep(COMMIT_PERIOD).await,
         }
         while self.revoke_reservation(holder).await.is_err_and(|error| error.kind == ErrorKind::Unavailable) {}
-        if open_claims.is_some() {
+        if let Some(open_claims) = &open_claims {
+            open_claims.record_revocation();
             // The transaction that has recalled the reservation must find its end before the range is reserved again.
             tokio::time::sleep(COMMIT_PERIOD).await;
         }
@@ -308,6 +316,21 @@ impl Client {
         }
         let build_request = |_: &ShardSet| RecallReservation { holder };
         self.0.router.call_shards(ShardSet::from_iter([shard]), Target::LockOwner, build_request, |_, ()| Ok(())).await
+    }
+
+    /// Makes the owners drop those of `reservations` that the log has decided. Each was named by the owner of its shard.
+    pub(crate) async fn end_decided_reservations(&self, reservations: &[(Reservation, ShardId)]) -> Result<()> {
+        let control = self.fetch_control_state().await?;
+        // The state of a deposed leader may predate the holder's session.
+        let is_decided = |holder: &TransactionId| holder.session.0 <= control.lsn.0 && !control.is_undecided(*holder);
+        let build_request = |shards: &ShardSet| {
+            let reservations = reservations.iter().filter(|(_, shard)| shards.contains(*shard));
+            let transactions = reservations.map(|(reservation, _)| reservation.holder).filter(is_decided).collect();
+            EndTransactions { transactions, min_lsn: control.lsn }
+        };
+        let decided_reservations = reservations.iter().filter(|(reservation, _)| is_decided(&reservation.holder));
+        let shards = decided_reservations.map(|&(_, shard)| shard).collect();
+        self.0.router.call_shards(shards, Target::LockOwner, build_request, |_, ()| Ok(())).await
     }
 
     /// Returns once the log accepts no more commits under the reservation of `holder`, which may be another client's.

@@ -35,7 +35,7 @@ impl<T> LockTable<T> {
     /// Locks the ranges of `request`, or fails if another transaction is committing a write in one.
     pub fn lock_read_ranges(&mut self, request: &ValidateReads) -> Result<ShardEpochs> {
         let ValidateReads { transaction: id, request_number, ref shards, .. } = *request;
-        self.admit_request(id, request_number, shards)?;
+        self.admit_request(id, request_number, shards, request.min_lsn)?;
         for (table, range) in request.ranges.iter().filter(|(_, range)| !range.is_empty()) {
             let lock_table = get_commit_lock_table(*table);
             let is_locked = if is_single_key(range) {
@@ -61,7 +61,7 @@ impl<T> LockTable<T> {
     /// repeats the call.
     pub fn poll_writer_exclusion(&mut self, request: &ValidateReads) -> Result<Option<ShardEpochs>> {
         let ValidateReads { transaction: id, request_number, ref shards, .. } = *request;
-        self.admit_request(id, request_number, shards)?;
+        self.admit_request(id, request_number, shards, request.min_lsn)?;
         let mut is_granted = true;
         for (table, range) in &request.ranges {
             let is_same_request = |lock: &RangeLock| {

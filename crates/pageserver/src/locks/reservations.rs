@@ -10,7 +10,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use waterline_protocol::page::{Lock, LockMode, LockTarget, Reservation, ReserveKeys, ReservedKeys};
-use waterline_types::{Result, ShardSet, TableId, TransactionId, error};
+use waterline_types::{Lsn, Result, ShardSet, TableId, TransactionId, error};
 
 use super::{Grant, LockTable, get_target_lock};
 use crate::store::KeyHash;
@@ -108,14 +108,15 @@ impl<T> LockTable<T> {
                 return Ok(Grant::default());
             }
             holders.push(id);
-            self.transactions.entry(id).or_default().reserved_rows.push(row.key_hash);
+            self.transactions.entry(id).or_default().reserved_rows.push((row.shard, row.key_hash));
         }
         Ok(Grant { epochs: self.list_epochs(shards.iter())?, ..Grant::default() })
     }
 
     pub fn reserve_keys(&mut self, request: &ReserveKeys) -> Result<ReservedKeys> {
         let ReserveKeys { transaction: id, table, ref range, ref shards, is_blocking } = *request;
-        self.admit_request(id, 1, shards)?;
+        // A late request is harmless, since every page server replays the abort record that ends a reservation.
+        self.admit_request(id, 1, shards, Lsn::MAX)?;
         let overlap = self.reservations.find_reservation(table, &range.start, Bound::Excluded(&range.end));
         if overlap.is_some_and(|other| other.holder != id)
             || self.holders.len() > MAX_ROW_LOCK_COUNT
