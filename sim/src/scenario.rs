@@ -39,6 +39,7 @@ pub enum PlantedFault {
     ProposeUnrecordedMembership,
     OmitRecoveredLocks,
     AcceptLateLockReport,
+    GrantRequestOfEarlierEpoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -59,6 +60,8 @@ pub enum Scenario {
     DegradedLinks,
     /// Before the random faults, lock owners fail under open transactions, which must keep their locks.
     LockRecovery,
+    /// Before the random faults, lock requests are delayed across two changes of owner, and then single links are cut.
+    LateLockRequests,
     /// Before the random faults, clients return from a pause together with a leader that was deposed during it.
     DeposedLeader,
     /// The log has a standby. Before the random faults, a member dies and another restarts 15 s later.
@@ -94,11 +97,13 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
     let names: Vec<NodeName> = numbered_names.map(NodeName::from).chain(["store".into(), "operator".into()]).collect();
     let mut pool = LocalPool::new();
     let world = World::new(seed, &names, scenario, planted_fault, &pool);
+    world.tolerated_stall_count.set((member_count - 1) / 2);
     let disk_budgets: &[u64] = if matches!(
         scenario,
         Scenario::HotRow
             | Scenario::DegradedLinks
             | Scenario::LockRecovery
+            | Scenario::LateLockRequests
             | Scenario::DeposedLeader
             | Scenario::Standby
     ) {
@@ -144,6 +149,7 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
         Scenario::StalledRebalance => cluster.stall_rebalance().await,
         Scenario::DegradedLinks => cluster.degrade_links().await,
         Scenario::LockRecovery => cluster.fail_lock_owners().await,
+        Scenario::LateLockRequests => cluster.delay_lock_requests().await,
         Scenario::DeposedLeader => cluster.expose_deposed_leader().await,
         Scenario::Standby => cluster.restart_after_loss_of_member().await,
         Scenario::GrownLog => cluster.roll_back_first_log_node().await,
@@ -175,6 +181,10 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
     }
     if !cluster.is_log_replaced() {
         require_recovery(&mut cluster).await;
+        // The search for a planted fault runs many seeds, and this would lengthen each.
+        if world.planted_fault.is_none() {
+            cluster.require_no_locks().await;
+        }
     }
     match world.scenario {
         Scenario::Restore => cluster.replace_log().await,

@@ -63,8 +63,24 @@ impl Machine {
     }
 }
 
+/// A transaction on one account that a scenario prescribes.
+#[derive(Clone, Copy)]
+pub enum DirectedTransaction {
+    /// Commits after the duration.
+    Update(u64, Duration),
+    /// Rolls back after the duration, as does the next.
+    Lock(u64, Duration),
+    ReserveForIncrement(u64, Duration),
+}
+
 pub struct World {
     now_us: Cell<u64>,
+    /// The time for which stalled syncs have left the log without a majority.
+    stall_us: Cell<u64>,
+    /// Each stalled sync holds a clone.
+    pub sync_stall_token: Rc<()>,
+    /// The initial members of the log, less a majority of them.
+    pub tolerated_stall_count: Cell<usize>,
     timer_count: Cell<u64>,
     timers: RefCell<Timers>,
     spawner: LocalSpawner,
@@ -78,10 +94,14 @@ pub struct World {
     pub planted_fault: Option<PlantedFault>,
     /// The accounts that backends are to update next, each in a transaction that stays open for this long.
     pub long_transactions: RefCell<Vec<(u64, Duration)>>,
-    /// Like `long_transactions`, but by the client that is to start them at once.
-    pub directed_transactions: RefCell<BTreeMap<NodeName, Vec<(u64, Duration)>>>,
-    /// Set while a scenario requires commits within a timeout that a stalled sync exceeds.
-    pub are_sync_stalls_suspended: Cell<bool>,
+    /// By the client that is to start them at once.
+    pub directed_transactions: RefCell<BTreeMap<NodeName, Vec<DirectedTransaction>>>,
+    /// While set, backends begin no random transaction.
+    pub is_load_stopped: Cell<bool>,
+    /// The page server whose lock requests the network delays, until this is cleared.
+    pub delayed_page_server: RefCell<Option<NodeName>>,
+    /// While the load is stopped, what each page server and client has last reported to hold. Empty if nothing.
+    pub remaining_locks: RefCell<BTreeMap<NodeName, String>>,
 }
 
 impl World {
@@ -94,6 +114,9 @@ impl World {
     ) -> Rc<Self> {
         Rc::new(Self {
             now_us: Cell::new(0),
+            stall_us: Cell::new(0),
+            sync_stall_token: Rc::default(),
+            tolerated_stall_count: Cell::new(0),
             timer_count: Cell::new(0),
             timers: RefCell::default(),
             spawner: pool.spawner(),
@@ -106,7 +129,9 @@ impl World {
             planted_fault,
             long_transactions: RefCell::default(),
             directed_transactions: RefCell::default(),
-            are_sync_stalls_suspended: Cell::new(false),
+            is_load_stopped: Cell::new(false),
+            delayed_page_server: RefCell::default(),
+            remaining_locks: RefCell::default(),
         })
     }
 
@@ -114,12 +139,20 @@ impl World {
         self.now_us.get()
     }
 
+    /// A clock for the timeouts of scenarios. It stops while stalled syncs leave no majority, since no log could commit then.
+    pub fn get_unstalled_us(&self) -> u64 {
+        self.now_us.get() - self.stall_us.get()
+    }
+
     /// Runs the tasks until `is_done`.
     pub fn run_until(&self, pool: &mut LocalPool, is_done: impl Fn() -> bool) {
         while !is_done() {
             pool.run_until_stalled();
             let ((time_us, _), action) = self.timers.borrow_mut().pop_first().expect("machines always tick");
-            self.now_us.set(time_us);
+            let elapsed_us = time_us - self.now_us.replace(time_us);
+            if Rc::strong_count(&self.sync_stall_token) - 1 > self.tolerated_stall_count.get() {
+                self.stall_us.set(self.stall_us.get() + elapsed_us);
+            }
             action();
         }
     }
@@ -225,6 +258,14 @@ impl Host {
         let duration_us = duration_ms * 10 * (100 + self.machine.clock_skew_percent.get()) as u64;
         self.world.schedule_action(duration_us, move || sender.send(()).unwrap_or_default());
         receiver.await.unwrap_or_default();
+    }
+
+    /// Sleeps by the clock of [`World::get_unstalled_us`].
+    pub async fn sleep_unstalled_ms(&self, duration_ms: u64) {
+        let end_us = self.world.get_unstalled_us() + duration_ms * 1000;
+        while self.world.get_unstalled_us() < end_us {
+            self.sleep_ms((end_us - self.world.get_unstalled_us()).div_ceil(1000)).await;
+        }
     }
 
     /// Returns by how much the machine's clock advances in `duration_us` of true time.

@@ -56,6 +56,13 @@ fn transactions_keep_their_locks_across_a_failover() {
 }
 
 #[test]
+fn no_lock_outlasts_its_transaction() {
+    for seed in 0..3 {
+        run_simulation(seed, Scenario::LateLockRequests, None).unwrap();
+    }
+}
+
+#[test]
 fn clients_reject_the_replies_of_a_deposed_leader() {
     for seed in 0..2 {
         run_simulation(seed, Scenario::DeposedLeader, None).unwrap();
@@ -174,6 +181,12 @@ fn accepting_a_lock_report_after_the_first_grant_is_caught() {
         PlantedFault::AcceptLateLockReport,
         TWO_HOLDER_MESSAGES,
     );
+}
+
+#[test]
+fn granting_a_request_of_an_earlier_epoch_is_caught() {
+    let fault = PlantedFault::GrantRequestOfEarlierEpoch;
+    assert_fault_is_caught_by_every_seed(Scenario::LateLockRequests, fault, &["leaked locks"]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use waterline_types::{NodeName, ShardId};
 
 use super::Cluster;
 use crate::model::encode_key;
+use crate::world::DirectedTransaction;
 
 const STARTUP_MS: u64 = 3000;
 /// Covers a failover and the timeout of a recovery.
@@ -25,14 +26,11 @@ impl Cluster {
         let victim = self.choose_victim("pageserver");
         let is_balanced = |cluster: &Self| cluster.count_owned_shards(&victim) == 128;
         let count_commits = || world.model.borrow().get_event_count("commits of long transactions");
-        world.are_sync_stalls_suspended.set(true);
         self.start_machines("");
-        self.operator.sleep_ms(STARTUP_MS).await;
+        self.operator.sleep_unstalled_ms(STARTUP_MS).await;
         self.wait_until("balanced shards", RETURN_TIMEOUT_MS, is_balanced).await;
-        let owners = self.list_lock_owners();
-        let is_at_victim = |&account: &u64| owners[ShardId::for_key(&encode_key(account)).to_index()] == victim;
         let holders: Vec<_> =
-            world.list_machines("client").into_iter().zip((FIRST_ACCOUNT..).filter(is_at_victim)).collect();
+            world.list_machines("client").into_iter().zip(self.iter_unused_accounts(&victim)).collect();
         let contenders: Vec<_> = holders.iter().map(|&(_, account)| (holders[1].0.clone(), account)).collect();
 
         self.start_updates(&holders, HOLD_MS).await;
@@ -41,33 +39,41 @@ impl Cluster {
             1 => world.machines[&victim].set_paused(true),
             _ => self.isolate_machine(&victim, "log"),
         }
-        self.operator.sleep_ms(FAILOVER_MS).await;
+        self.operator.sleep_unstalled_ms(FAILOVER_MS).await;
         assert_eq!(self.count_owned_shards(&victim), 0, "no failover");
         self.start_updates(&contenders, 0).await;
         assert_eq!(count_commits(), 0, "two holders: a contender has committed under a recovered lock");
-        self.operator.sleep_ms(HOLD_MS - FAILOVER_MS).await;
+        self.operator.sleep_unstalled_ms(HOLD_MS - FAILOVER_MS).await;
         assert_eq!(count_commits(), 3, "expected the commits of all holders, and of no contender");
         self.heal_faults();
         self.wait_until("returned locks", RETURN_TIMEOUT_MS, is_balanced).await;
-        self.operator.sleep_ms(STEP_MS).await;
+        self.operator.sleep_unstalled_ms(STEP_MS).await;
 
         self.start_updates(&holders, HOLD_MS).await;
         self.crash_machine(&victim);
         self.isolate_machine(&holders[0].0, "pageserver");
-        self.operator.sleep_ms(FAILOVER_MS).await;
+        self.operator.sleep_unstalled_ms(FAILOVER_MS).await;
         self.start_updates(&contenders, 0).await;
         world.network.borrow_mut().cut_links.clear();
-        self.operator.sleep_ms(HOLD_MS - FAILOVER_MS).await;
+        self.operator.sleep_unstalled_ms(HOLD_MS - FAILOVER_MS).await;
         assert_eq!(count_commits(), 6, "expected the commits of two holders, and of the contender of the late one");
-        world.are_sync_stalls_suspended.set(false);
+    }
+
+    /// Returns the accounts that no random transaction uses, and whose locks `owner` holds.
+    pub(super) fn iter_unused_accounts(&self, owner: &NodeName) -> impl Iterator<Item = u64> + use<> {
+        let (owners, owner) = (self.list_lock_owners(), owner.clone());
+        (FIRST_ACCOUNT..).filter(move |&account| owners[ShardId::for_key(&encode_key(account)).to_index()] == owner)
+    }
+
+    pub(super) fn start_transaction(&self, client: &NodeName, transaction: DirectedTransaction) {
+        self.world.directed_transactions.borrow_mut().entry(client.clone()).or_default().push(transaction);
     }
 
     /// Each client updates its account and commits after `duration_ms`.
     async fn start_updates(&self, updates: &[(NodeName, u64)], duration_ms: u64) {
         for (client, account) in updates {
-            let mut queues = self.world.directed_transactions.borrow_mut();
-            queues.entry(client.clone()).or_default().push((*account, Duration::from_millis(duration_ms)));
+            self.start_transaction(client, DirectedTransaction::Update(*account, Duration::from_millis(duration_ms)));
         }
-        self.operator.sleep_ms(STEP_MS).await;
+        self.operator.sleep_unstalled_ms(STEP_MS).await;
     }
 }

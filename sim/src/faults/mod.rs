@@ -3,6 +3,7 @@
 //! The one limit is that of the design: at most a minority of log nodes have a damaged disk that is not repaired yet.
 
 mod degraded_links;
+mod lock_leaks;
 mod lock_recovery;
 mod restore;
 mod sequences;

@@ -29,6 +29,8 @@ struct PageServer {
     conflict_polls: ConflictPolls,
     /// These wait for replay, until the next heartbeat at most.
     deferred_requests: Vec<PageRequest>,
+    /// See `World::delayed_page_server`.
+    delayed_requests: Vec<PageRequest>,
     /// `None` until a manifest is loaded, and in a run with a planted fault.
     row_store: Option<RowStore>,
 }
@@ -47,6 +49,9 @@ pub fn start_page_server(host: Host, mut inbox: Inbox, layer_directory: Rc<TempD
                 .send_heartbeat(&process, Role::Pageserver, applied_lsn, ready_shards, blocking_sessions)
                 .await;
             heartbeat_server.borrow_mut().deferred_requests.clear();
+            let requests = std::mem::take(&mut heartbeat_server.borrow_mut().delayed_requests);
+            requests.into_iter().for_each(|request| heartbeat_server.borrow_mut().receive_request(request));
+            heartbeat_server.borrow().report_remaining_locks();
             heartbeat_server.borrow_mut().locks.expire_recoveries(Duration::from_millis(HEARTBEAT_INTERVAL_MS));
         }
     });
@@ -55,7 +60,7 @@ pub fn start_page_server(host: Host, mut inbox: Inbox, layer_directory: Rc<TempD
         while let Some((request, responder)) = inbox.next().await {
             let Request::Connect(stream) = request else { unreachable!("only clients call a page server") };
             let server = server.clone();
-            host.accept_connection(stream, responder, move |request| server.borrow_mut().handle_request(request));
+            host.accept_connection(stream, responder, move |request| server.borrow_mut().receive_request(request));
         }
     });
 }
@@ -92,6 +97,7 @@ impl PageServer {
         Self {
             host: host.clone(),
             deferred_requests: Vec::new(),
+            delayed_requests: Vec::new(),
             process: host.draw_process_id(),
             replica: Replica::new(control, accounts),
             locks,
@@ -106,6 +112,9 @@ impl PageServer {
             self.locks.begin_recovery(&self.process, &self.replica.control.layout, lsn, assignments);
         }
         self.replica.apply_record(lsn, record);
+        if self.host.world.planted_fault != Some(PlantedFault::GrantRequestOfEarlierEpoch) {
+            self.locks.set_cluster_version(self.replica.control.version);
+        }
         if let Some(row_store) = &mut self.row_store {
             row_store.apply_record(lsn, record, &self.replica.control).expect("the row store applies every record");
         }
@@ -127,6 +136,21 @@ impl PageServer {
             _ => {}
         }
         self.answer_waiters();
+    }
+
+    fn receive_request(&mut self, request: PageRequest) {
+        let is_delayed = self.host.world.delayed_page_server.borrow().as_ref() == Some(&self.host.name);
+        match request {
+            PageRequest::Lock(..) if is_delayed => self.delayed_requests.push(request),
+            _ => self.handle_request(request),
+        }
+    }
+
+    fn report_remaining_locks(&self) {
+        if self.host.world.is_load_stopped.get() {
+            let holders = self.locks.list_active_transactions().into_iter().map(|id| format!("{id} ")).collect();
+            self.host.world.remaining_locks.borrow_mut().insert(self.host.name.clone(), holders);
+        }
     }
 
     fn handle_request(&mut self, request: PageRequest) {

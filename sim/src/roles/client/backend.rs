@@ -12,7 +12,7 @@ use super::block::BlockStatement;
 use super::gateway::SimulatedGateway;
 use super::sales::{FreeIds, run_sale};
 use crate::model::{Attempt, Read, ReadKind, TABLE, encode_key, encode_row};
-use crate::world::World;
+use crate::world::{DirectedTransaction, World};
 use crate::{PlantedFault, Scenario};
 
 const ACCOUNT_COUNT: u64 = 24;
@@ -51,24 +51,50 @@ impl<'a> Backend<'a> {
         loop {
             let max_delay_ms = if world.scenario == Scenario::HotRow { 2 } else { 60 };
             tokio::time::sleep(Duration::from_millis(world.draw_number(1..max_delay_ms))).await;
-            let long_transaction = world.long_transactions.borrow_mut().pop();
-            self.run_and_check_transaction(long_transaction).await;
+            if !world.is_load_stopped.get() {
+                let long_transaction = world.long_transactions.borrow_mut().pop();
+                self.run_and_check_transaction(long_transaction).await;
+            }
         }
     }
 
+    pub async fn run_directed_transaction(&mut self, transaction: DirectedTransaction) {
+        let (account, duration) = match transaction {
+            DirectedTransaction::Update(account, duration) => {
+                return self.run_and_check_transaction(Some((account, duration))).await;
+            }
+            DirectedTransaction::Lock(account, duration)
+            | DirectedTransaction::ReserveForIncrement(account, duration) => (account, duration),
+        };
+        let hold_lock = async {
+            let key = encode_key(account);
+            match transaction {
+                DirectedTransaction::Lock(..) => drop(self.lock_account(&key, LockMode::Update).await),
+                _ => drop(self.transaction.get_storage_mut().channel.prefetch_for_increment(TABLE, &key).await),
+            }
+            std::future::pending::<()>().await;
+        };
+        let _ = tokio::time::timeout(duration, hold_lock).await;
+        self.transaction.rollback().await.expect("a rollback continues in the background");
+    }
+
     /// `long_transaction` is the account to update and the time until the commit. `None` runs a random transaction.
-    pub async fn run_and_check_transaction(&mut self, long_transaction: Option<(u64, Duration)>) {
+    async fn run_and_check_transaction(&mut self, long_transaction: Option<(u64, Duration)>) {
         let world = self.world;
         self.attempt = Attempt { start_lsn: world.model.borrow().get_lsn(), ..Attempt::default() };
         self.has_position = false;
         // The timeout cancels the transaction at any point, its commit included.
         let result = match long_transaction {
             Some((account, duration)) => {
-                tokio::time::timeout(duration + TRANSACTION_TIMEOUT, self.run_long_transaction(account, duration)).await
+                tokio::select! {
+                    biased;
+                    result = self.run_long_transaction(account, duration) => Some(result),
+                    () = sleep_unstalled(world, duration + TRANSACTION_TIMEOUT) => None,
+                }
             }
-            None => tokio::time::timeout(TRANSACTION_TIMEOUT, self.run_transaction()).await,
+            None => tokio::time::timeout(TRANSACTION_TIMEOUT, self.run_transaction()).await.ok(),
         };
-        let result = result.unwrap_or_else(|_| Err(error!(OutcomeUnknown, "timeout of {TRANSACTION_TIMEOUT:?}")));
+        let result = result.unwrap_or_else(|| Err(error!(OutcomeUnknown, "timeout of {TRANSACTION_TIMEOUT:?}")));
         world.model.borrow_mut().check_outcome(&self.attempt, &result);
         if result.is_err() {
             self.transaction.rollback().await.expect("a rollback continues in the background");
@@ -77,7 +103,7 @@ impl<'a> Backend<'a> {
 
     async fn run_long_transaction(&mut self, account_number: u64, duration: Duration) -> Result<Option<Lsn>> {
         self.change_account(&encode_key(account_number), false).await?;
-        tokio::time::sleep(duration).await;
+        sleep_unstalled(self.world, duration).await;
         self.world.model.borrow_mut().register_commit(&self.attempt);
         let lsn = self.transaction.commit(Lsn::MAX).await?;
         self.world.model.borrow_mut().count_event("commits of long transactions");
@@ -208,5 +234,13 @@ impl<'a> Backend<'a> {
         };
         let row = (!is_deletion).then(|| self.create_row());
         self.transaction.update(TABLE, key, origin, row.as_ref(), 0)
+    }
+}
+
+/// Sleeps by the clock of [`World::get_unstalled_us`].
+async fn sleep_unstalled(world: &World, duration: Duration) {
+    let end_us = world.get_unstalled_us() + duration.as_micros() as u64;
+    while world.get_unstalled_us() < end_us {
+        tokio::time::sleep(Duration::from_micros(end_us - world.get_unstalled_us())).await;
     }
 }

@@ -81,6 +81,7 @@ pub fn start_client(host: Host) {
         futures::join!(
             join_all(backends),
             check_read_positions(world, &client),
+            report_remaining_locks(&host, &client),
             check_sequence_values(world, &client),
             run_directed_transactions(&host, &client, &free_ids)
         );
@@ -89,16 +90,29 @@ pub fn start_client(host: Host) {
 
 async fn run_directed_transactions(host: &Host, client: &Client, free_ids: &sales::FreeIds) {
     let mut transactions = FuturesUnordered::new();
-    if host.world.scenario != Scenario::LockRecovery {
+    if !matches!(host.world.scenario, Scenario::LockRecovery | Scenario::LateLockRequests) {
         return;
     }
     loop {
-        for update in host.world.directed_transactions.borrow_mut().remove(&host.name).unwrap_or_default() {
+        for transaction in host.world.directed_transactions.borrow_mut().remove(&host.name).unwrap_or_default() {
             let mut backend = Backend::new(&host.world, client, free_ids);
-            transactions.push(async move { backend.run_and_check_transaction(Some(update)).await });
+            transactions.push(async move { backend.run_directed_transaction(transaction).await });
         }
         let mut endless_stream = transactions.by_ref().chain(futures::stream::pending());
         let _ = tokio::time::timeout(Duration::from_millis(50), endless_stream.next()).await;
+    }
+}
+
+async fn report_remaining_locks(host: &Host, client: &Client) {
+    loop {
+        if host.world.is_load_stopped.get() {
+            let description = match client.count_lock_records() {
+                0 => String::new(),
+                count => format!("{count} open transactions and recorded locks"),
+            };
+            host.world.remaining_locks.borrow_mut().insert(host.name.clone(), description);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 

@@ -142,10 +142,11 @@ fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
     }
     let (host, shared_process) = (process.host.clone(), shared_process.clone());
     process.host.spawn_task(async move {
-        let is_stalled =
-            !matches!(host.world.scenario, Scenario::HotRow | Scenario::DegradedLinks) && host.world.draw_chance(0.002);
-        let max_sync_ms = if is_stalled && !host.world.are_sync_stalls_suspended.get() { 1500 } else { max_sync_ms };
+        let is_stalled = host.world.scenario != Scenario::HotRow && host.world.draw_chance(0.002);
+        let max_sync_ms = if is_stalled { 1500 } else { max_sync_ms };
+        let stall_token = is_stalled.then(|| host.world.sync_stall_token.clone());
         host.sleep_ms(host.world.draw_number(0..max_sync_ms + 1)).await;
+        drop(stall_token);
         shared_process.borrow_mut().finish_sync(write_count);
         process_output(&shared_process, max_sync_ms.min(50));
     });
