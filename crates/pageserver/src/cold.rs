@@ -96,6 +96,7 @@ impl ColdReader {
         let counted_read = GET_COUNTER.scope(get_counter, self.read_column_files(read));
         let timed_read = async {
             tokio::time::timeout(COLD_READ_TIMEOUT, counted_read).await.map_err(|_| {
+                metrics::counter!("waterline_pageserver_cold_read_timeouts_total").increment(1);
                 error!(
                     ObjectStore,
                     "the object store did not answer a read of table {} within {COLD_READ_TIMEOUT:?}", read.table

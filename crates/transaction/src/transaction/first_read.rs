@@ -1,29 +1,37 @@
 //! Sends a snapshot's first read together with the request for its position, so that the caller waits only once.
 
 use waterline_protocol::log::ReadPosition;
-use waterline_types::{ColumnMask, Lsn, Result};
+use waterline_types::{ColumnMask, ErrorKind, Lsn, Result};
 
 use super::Transaction;
 use super::mode::Access;
 use crate::Storage;
 use crate::request::{FirstRead, Reply, Request, expect_reply};
 
-/// It answers only the same read at the same position, so a wrong prediction costs only time.
+/// It answers only the same read, and with rows only at the same position, so a wrong prediction costs only time.
 pub(super) struct FirstReply {
     read: FirstRead,
     lsn: Lsn,
     reply: Result<Reply>,
 }
 
+impl FirstRead {
+    /// Returns whether the read has waited in vain for a server, as it would again at a later position.
+    pub fn is_outage<T>(result: &Result<T>) -> bool {
+        result.as_ref().is_err_and(|error| matches!(error.kind, ErrorKind::ObjectStore | ErrorKind::Unavailable))
+    }
+}
+
 impl FirstReply {
     fn answers(&self, request: &Request) -> bool {
+        let covers_position = |lsn: Lsn| lsn == self.lsn || lsn > self.lsn && FirstRead::is_outage(&self.reply);
         match (&self.read, request) {
             (FirstRead::Keys(first_table, first_keys), Request::Read { table, keys, lsn }) => {
-                (first_table, first_keys, self.lsn) == (table, keys, *lsn)
+                (first_table, first_keys) == (table, keys) && covers_position(*lsn)
             }
             (FirstRead::Range(table, range, options), Request::OpenScans { specs, closed_cursors }) => {
                 closed_cursors.is_empty()
-                    && matches!(&specs[..], [spec] if (&spec.table, &spec.range, &spec.options, spec.lsn) == (table, range, options, self.lsn))
+                    && matches!(&specs[..], [spec] if (&spec.table, &spec.range, &spec.options) == (table, range, options) && covers_position(spec.lsn))
             }
             _ => false,
         }
