@@ -9,7 +9,7 @@
 use smallvec::SmallVec;
 use waterline_types::job::{FileSource, JobChange};
 use waterline_types::record::CatalogChange;
-use waterline_types::{Direction, JobId, KeyRange, Lsn, Replaced, Result, TableId, error};
+use waterline_types::{Direction, JobId, KeyRange, Lsn, Replaced, Result, TableDescriptor, TableId, error};
 
 use super::Transaction;
 use super::mode::Access;
@@ -22,6 +22,10 @@ pub(super) struct BulkOptions {
     /// `None` turns the path off.
     threshold_bytes: Option<usize>,
     pub task: Option<(JobId, u32)>,
+    /// The log may have blocks from `send_files_early`, which only a rollback request discards.
+    pub has_early_transfer: bool,
+    /// Set if `send_files_early` has sent files: the descriptors that it was given for their tables.
+    pub early_descriptors: Option<Vec<TableDescriptor>>,
 }
 
 impl<S: Storage> Transaction<S> {
@@ -42,13 +46,47 @@ impl<S: Storage> Transaction<S> {
     }
 
     #[inline]
-    pub(super) fn may_send_files(&self) -> bool {
+    pub fn may_send_files(&self) -> bool {
         self.bulk_options.task.is_some()
             || self.bulk_options.threshold_bytes.is_some_and(|byte_count| self.writes.exceeds_byte_count(byte_count))
     }
 
-    /// Sends the writes of some of `tables` as files, and removes those from `tables`.
+    /// Sends the commit's files now, so that the caller need not hold its last locks during the transfer. `expected_changes` are
+    /// the catalog changes that it will add. Until the commit it may write only system tables.
+    pub async fn send_files_early(&mut self, expected_changes: Vec<CatalogChange>) -> Result<()> {
+        self.validate_speculation().await?;
+        if self.is_task() || self.has_changes()? {
+            return Ok(());
+        }
+        self.end_attempt().await?;
+        let indexes = self.catalog_changes.len()..self.catalog_changes.len() + expected_changes.len();
+        self.catalog_changes.extend(expected_changes);
+        self.bulk_options.has_early_transfer = true;
+        let result = self.send_files(&mut self.list_written_tables()).await;
+        if self.catalog_changes.len() > indexes.end {
+            self.bulk_options.early_descriptors = Some(self.iter_attached_descriptors().cloned().collect());
+        }
+        self.catalog_changes.drain(indexes);
+        result
+    }
+
+    fn iter_attached_descriptors(&self) -> impl Iterator<Item = &TableDescriptor> {
+        self.catalog_changes.iter().filter_map(|change| match change {
+            CatalogChange::PutTable(table) if self.iter_attached_tables().any(|id| id == table.id) => Some(table),
+            _ => None,
+        })
+    }
+
+    /// Sends the writes of some of `tables` as files, unless they were sent early, and removes those from `tables`.
     pub(super) async fn send_files(&mut self, tables: &mut SmallVec<[TableId; 6]>) -> Result<()> {
+        if let Some(descriptors) = &self.bulk_options.early_descriptors {
+            let get_layout = |table: &TableDescriptor| (table.id, table.columns.clone(), table.field_ids.clone());
+            if !descriptors.iter().map(get_layout).eq(self.iter_attached_descriptors().map(get_layout)) {
+                return Err(error!(SerializationFailure, "a loaded table was altered concurrently"));
+            }
+            tables.retain(|table| self.iter_attached_tables().all(|id| id != *table));
+            return Ok(());
+        }
         let Some((mut selected_tables, schema_lsn)) = self.select_tables(tables).await? else { return Ok(()) };
         tables.retain(|table| selected_tables.binary_search(table).is_err());
         let build_request = |rows| Request::Files(FileRequest::Append(rows));

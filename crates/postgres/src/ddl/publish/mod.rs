@@ -7,6 +7,7 @@
 pub mod builtin_objects;
 pub mod capture;
 pub mod descriptors;
+mod head_lock;
 pub mod local_objects;
 
 use std::cell::{Cell, RefCell};
@@ -153,10 +154,15 @@ unsafe fn publish_changes() {
         locks::list_cluster_locks().into_iter().partition(|lock| lock.excludes_writers() || peers::is_granted(lock));
     let invalidated_relations = capture::get_invalidated_relations();
     let writer_locks = ddl_locks.iter().filter(|lock| lock.excludes_writers());
-    let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid).collect();
+    let altered_relations: BTreeSet<_> = writer_locks.filter_map(HeldLock::get_relation_oid).collect();
     let has_only_statistics = cluster_locks.is_empty()
         && !has_owner_changes
         && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
+    // The transfer can take minutes, for which the lock of the head would stop all other DDL.
+    if transaction::with_active(|storage| storage.may_send_files()) == Some(true) {
+        let expected_changes = descriptors::derive_changes(&captured, altered_relations.clone());
+        transaction::with(|storage| block_on(storage.send_files_early(expected_changes)));
+    }
     if !cluster_locks.is_empty() {
         // A phase of a concurrent index build or drop has outwaited the local backends, but not their commits.
         transaction::wait_for_deferred_commits();
@@ -168,8 +174,11 @@ unsafe fn publish_changes() {
     cluster_locks.extend(weak_locks.into_iter().map(|lock| lock.with_mode(pg_sys::RowExclusiveLock)));
 
     let head = transaction::with(|storage| {
-        store::lock_head(storage)?.ok_or_else(|| error!(Corrupt, "the catalog has no head"))
+        head_lock::lock_head_with_timeout(storage)?.ok_or_else(|| error!(Corrupt, "the catalog has no head"))
     });
+    if !has_only_statistics {
+        waterline_types::fail_points::pause_if_enabled("ddl_after_head_lock");
+    }
     progress::wait_for_version(head.version);
     APPLY_LOCK.acquire();
     refresh_class_rows(&mut changes);

@@ -158,15 +158,19 @@ pub fn read_head(storage: &mut Storage, lsn: Lsn) -> Result<Head> {
 
 /// Excludes other writers of the catalog until the transaction ends.
 pub fn lock_head(storage: &mut Storage) -> Result<Option<Head>> {
-    let row = block_on(storage.lock(HISTORY, &get_head_key(), LockMode::Update, WaitPolicy::Block, false))?;
+    lock_head_with_policy(storage, WaitPolicy::Block)
+}
+
+pub fn lock_head_with_policy(storage: &mut Storage, wait_policy: WaitPolicy) -> Result<Option<Head>> {
+    let row = block_on(storage.lock(HISTORY, &get_head_key(), LockMode::Update, wait_policy, false))?;
     row.map(|row| decode_row(&row.row)).transpose()
 }
 
 /// Like [`lock_head`], but returns `None` instead of waiting.
 pub fn try_lock_head(storage: &mut Storage) -> Result<Option<Head>> {
-    match block_on(storage.lock(HISTORY, &get_head_key(), LockMode::Update, WaitPolicy::NoWait, false)) {
+    match lock_head_with_policy(storage, WaitPolicy::NoWait) {
         Err(error) if error.kind == ErrorKind::LockNotAvailable => Ok(None),
-        result => result?.map(|row| decode_row(&row.row)).transpose(),
+        result => result,
     }
 }
 
