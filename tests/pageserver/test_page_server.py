@@ -88,7 +88,7 @@ def test_owner_with_stalled_replay_loses_its_locks(start_replica_pair):
     cluster = start_replica_pair(FAST_FOLDS | {"pageserver-0.disk_budget": "16MiB"})
     create_items(cluster)
     cluster.pause_node("transcoder-0")
-    # pageserver-0 cannot store these rows, so its replay waits for the transcoder while its heartbeats continue.
+    # pageserver-0 cannot store these rows, so their table waits for the transcoder there while its heartbeats continue.
     insert_items(cluster, range(100_000))
     update = f"UPDATE items SET quantity = 1 WHERE id < {SPREAD_ID_COUNT} RETURNING quantity"
     rows = wait_until(lambda: cluster.query(update), ignored_errors=(psycopg.errors.SerializationFailure,))

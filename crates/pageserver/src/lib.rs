@@ -9,6 +9,7 @@ mod load;
 pub mod locks;
 mod node;
 mod peers;
+mod pending_intents;
 mod reads;
 mod recovery;
 mod replay;

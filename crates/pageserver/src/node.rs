@@ -301,7 +301,15 @@ impl Node {
         };
         let Some(server) = self.server.get() else { return heartbeat };
         let usage = server.store.get_usage(server.get_evictable_lsn());
-        heartbeat.applied_lsn = server.get_applied_lsn();
+        // After a skipped commit, the log moves the locks to a replica that has stored it, if there is one.
+        heartbeat.applied_lsn = server.get_complete_lsn();
+        if let Some(lsn) = server.store.get_view().get_skipped_lsn() {
+            self.context.status.lock().problem.get_or_insert_with(|| {
+                format!(
+                    "the tables of the transaction at LSN {lsn} are unreadable until it is tiered. Raise disk_budget"
+                )
+            });
+        }
         (heartbeat.blocking_sessions, heartbeat.has_escalated_locks) =
             server.update_locks(|locks| (locks.list_blocking_sessions(), locks.has_escalated_locks()));
         heartbeat.untiered_bytes = usage.untiered_bytes;

@@ -227,7 +227,10 @@ impl Server {
         let GetChanges { table, shards, lsn, tiered_lsn, direction, .. } = *request;
         self.check_attachment_loaded(view, table)?;
         let horizon = view.get_table_horizon(table, &shards)?;
+        let accepts_all_rows = tiered_lsn.is_some() && request.base_lsn.is_none_or(|base_lsn| base_lsn == Lsn::ZERO);
+        let lsn = if accepts_all_rows { view.get_equivalent_lsn(table, &shards, lsn) } else { lsn };
         view.check_readable(lsn, horizon)?;
+        view.check_table_complete(table, lsn)?;
         let is_resident = tiered_lsn.is_some() && view.get_resident_lsn(table, &shards).is_some_and(|min| min <= lsn);
         let base_lsn = request.base_lsn.unwrap_or(if is_resident { Lsn::ZERO } else { horizon });
         if request.range.is_empty() {

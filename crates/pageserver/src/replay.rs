@@ -7,39 +7,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::task::block_in_place;
 use waterline_protocol::log::{ReadPosition, RecordBatch};
-use waterline_types::assembler::{CommitAssembler, IntentStorage};
+use waterline_types::assembler::CommitAssembler;
 use waterline_types::control::Layout;
 use waterline_types::record::{CatalogChange, LeaseHolder};
-use waterline_types::{Commit, ControlState, Lsn, ProcessId, Record, Result, ShardId, ShardSet, WriteBatch};
+use waterline_types::{Commit, ControlState, Lsn, ProcessId, Record, ShardId, ShardSet, WriteBatch};
 
+use crate::pending_intents::PendingIntents;
 use crate::server::{Locks, Server};
-use crate::store::{ReplayPosition, SplitWriter};
+use crate::store::ReplayPosition;
 
 /// Rows are published in steps of about this size, which bounds how long replay blocks reads.
 const STEP_BYTES: usize = 16 * 1024;
 const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-/// The intents of an undecided transaction.
-struct PendingIntents {
-    /// An error if the file could not be written.
-    writer: Result<SplitWriter>,
-    /// The shards that have been fetched since the first intent.
-    shards: ShardSet,
-}
-
-/// A write error matters only if the transaction commits, so it is kept until then.
-impl IntentStorage for PendingIntents {
-    fn append_writes(&mut self, writes: &WriteBatch) -> Result<()> {
-        if let Ok(writer) = &mut self.writer
-            && let Err(error) = block_in_place(|| writer.push_intent(writes, &self.shards))
-        {
-            self.writer = Err(error);
-        }
-        Ok(())
-    }
-}
 
 pub struct Replayer {
     server: Arc<Server>,
@@ -72,7 +52,10 @@ impl Replayer {
         server.store.freeze_memory_table();
         server.store.record_attachments(&control);
         server.store.serve_shards(&shards, control.lsn);
-        server.update_locks(|locks| control.sessions.keys().for_each(|&session| locks.open_session(session)));
+        server.update_locks(|locks| {
+            locks.set_cluster_version(control.version);
+            control.sessions.keys().for_each(|&session| locks.open_session(session));
+        });
         let replayer = Self {
             server,
             process,
@@ -177,23 +160,23 @@ impl Replayer {
         }
     }
 
-    /// Stores, discards or commits the intents that `record` concerns. If those of a commit did not fit on the disk, waits
-    /// until the column files have them and evicts everything below.
+    /// Stores, discards or commits the intents that `record` concerns. If a commit lacks some of its intents, their tables
+    /// are unknown, so this waits until the column files have them and evicts everything below.
     async fn apply_intents(&mut self, lsn: Lsn, record: &Record) {
-        let store = &self.server.store;
-        let create_storage = || {
-            Ok(PendingIntents { writer: block_in_place(|| store.create_split_writer()), shards: self.fetched_shards })
-        };
-        let result = self.assembler.push_record(lsn, record, create_storage).and_then(|assembled| {
-            let Some(pending) = assembled.and_then(|assembled| assembled.intents) else { return Ok(()) };
-            store.commit_intents(pending.writer?, lsn, self.replayed_shards)
-        });
-        let Err(error) = result else { return };
-        tracing::warn!(%lsn, %error, "cannot store a large transaction; replay waits until it is tiered");
-        while self.server.cold.get_watermark() < lsn {
-            tokio::time::sleep(WATERMARK_POLL_INTERVAL).await;
+        let create_storage = || Ok(PendingIntents::new(Arc::clone(&self.server), self.fetched_shards));
+        let result = self.assembler.push_record(lsn, record, create_storage);
+        self.server.store.set_intent_bytes(self.assembler.iter_pending().map(PendingIntents::get_byte_count).sum());
+        match result.map(|assembled| assembled?.intents) {
+            Ok(None) => {}
+            Ok(Some(pending)) => pending.apply_commit(lsn, self.replayed_shards),
+            Err(error) => {
+                tracing::warn!(%lsn, %error, "cannot assemble a large transaction; replay waits until it is tiered");
+                while self.server.cold.get_watermark() < lsn {
+                    tokio::time::sleep(WATERMARK_POLL_INTERVAL).await;
+                }
+                self.server.store.evict_through(lsn);
+            }
         }
-        store.evict_through(lsn);
     }
 
     fn update_assigned_shards(&mut self) {
@@ -263,6 +246,7 @@ fn update_locks(locks: &mut Locks, lsn: Lsn, record: &Record, shards: &ShardSet)
         Record::Abort { transaction, .. } => locks.apply_abort(*transaction),
         Record::OpenSession { .. } => locks.open_session(waterline_types::SessionId(lsn.0)),
         Record::FenceSession(session) => locks.fence_session(*session),
+        Record::RaiseClusterVersion(version) => locks.set_cluster_version(*version),
         _ => {}
     }
 }

@@ -137,7 +137,8 @@ impl ReplicaCopy<'_> {
 
 impl Server {
     pub fn summarize_layers(&self, request: &GetLayerSummary) -> Result<LayerSummary> {
-        Ok(self.store.get_view().summarize_layers(request.shards, request.lsn))
+        let view = self.store.get_view();
+        view.check_complete(request.lsn).map(|()| view.summarize_layers(request.shards, request.lsn))
     }
 
     pub fn export_versions(&self, request: &CopyVersions) -> Result<VersionPage> {
@@ -159,6 +160,7 @@ impl Server {
             ControlFlow::Continue(())
         };
         let view = self.store.get_view();
+        view.check_complete(lsn)?;
         let flow = match base_lsn {
             Some(_) => view.export_versions(&bounds, push_version)?,
             None => view.export_cached_rows(&bounds, push_version)?,

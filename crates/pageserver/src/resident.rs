@@ -192,6 +192,7 @@ impl Residency {
         let is_declared = self.declared_tables.contains_key(&table);
         if shards.is_empty()
             || view.get_resident_lsn(table, &shards).is_some()
+            || view.check_table_complete(table, Lsn::MAX).is_err()
             || view.get_attachment_lsn(table) > self.server.get_evictable_lsn()
         {
             return Ok(true);

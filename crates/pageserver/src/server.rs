@@ -99,6 +99,11 @@ impl Server {
         Lsn(self.applied_lsn.load(Ordering::SeqCst))
     }
 
+    /// Returns the applied position, or the one before the first skipped commit.
+    pub fn get_complete_lsn(&self) -> Lsn {
+        self.store.get_view().get_skipped_lsn().map_or(self.get_applied_lsn(), |lsn| Lsn(lsn.0 - 1))
+    }
+
     /// Returns the highest position that is both applied and in the loaded column files.
     pub fn get_evictable_lsn(&self) -> Lsn {
         self.cold.get_watermark().min(self.get_applied_lsn())

@@ -6,10 +6,6 @@ from contextlib import suppress
 import psycopg
 import pytest
 
-XFAIL_REASON = (
-    "hang: While the object store or the transcoder is down, a commit that exceeds the page servers' free disk space "
-    "is accepted and stops their replay, so reads of unrelated hot tables wait until tiering resumes."
-)
 SCHEMA = """
     CREATE TABLE imports (id bigserial PRIMARY KEY, payload bytea);
     INSERT INTO imports (payload) VALUES ('')
@@ -23,18 +19,57 @@ def copy_rows(connection, mib):
             copy.write_row((os.urandom(ROW_BYTES),))
 
 
-@pytest.mark.timeout(180, func_only=True)
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
-def test_hot_rows_are_readable_after_a_copy_beyond_the_budget(start_cluster):
-    cluster = start_cluster({"pageserver.disk_budget": "48MiB"}, computes=1)
+@pytest.fixture
+def small_cluster(start_cluster):
+    cluster = start_cluster({"pageserver.disk_budget": "24MiB"}, log_nodes=1, page_servers=2, computes=1)
     cluster.query(SCHEMA)
-    cluster.query("CREATE TABLE recent_orders AS SELECT generate_series(1, 3) AS id")
-    with cluster.connect_postgres(options="-c statement_timeout=25s") as connection:
-        cluster.pause_node("object-store")
+    return cluster
+
+
+def count_rows(connection, table):
+    return connection.execute(f"SELECT count(*) FROM {table}").fetchone()[0]
+
+
+@pytest.mark.timeout(300, func_only=True)
+@pytest.mark.parametrize("paused_node", ["object-store", "transcoder-0"])
+def test_hot_rows_are_readable_after_a_copy_beyond_the_budget(small_cluster, paused_node):
+    small_cluster.query("CREATE TABLE recent_orders AS SELECT generate_series(1, 3) AS id")
+    with small_cluster.connect_postgres(options="-c statement_timeout=90s") as connection:
+        row_count = 1
+        small_cluster.pause_node(paused_node)
         try:
             with suppress(psycopg.errors.DiskFull):
-                copy_rows(connection, 100)
-            connection.execute("SET statement_timeout = '15s'")
-            assert connection.execute("SELECT count(*) FROM recent_orders").fetchone() == (3,)
+                copy_rows(connection, 50)
+                row_count += (50 << 20) // ROW_BYTES
+            connection.execute("INSERT INTO recent_orders VALUES (4)")
+            assert count_rows(connection, "recent_orders") == 4
         finally:
-            cluster.resume_node("object-store")
+            small_cluster.resume_node(paused_node)
+        small_cluster.tier()
+        assert count_rows(connection, "imports") == row_count
+
+
+@pytest.mark.timeout(300, func_only=True)
+def test_copy_beyond_the_budget_is_refused_without_a_transcoder(small_cluster):
+    small_cluster.kill_node("transcoder-0")
+    with small_cluster.connect_postgres(options="-c statement_timeout=90s") as connection:
+        # The log admits these rows at a rate at which it first notices that the transcoder is gone.
+        with pytest.raises(psycopg.errors.DiskFull, match="no transcoder is running"):
+            copy_rows(connection, 50)
+        connection.execute("INSERT INTO imports (payload) VALUES ('')")
+        assert count_rows(connection, "imports") == 2
+
+
+@pytest.mark.timeout(300, func_only=True)
+def test_hot_rows_are_readable_after_a_copy_that_needs_an_eviction(small_cluster):
+    with small_cluster.connect_postgres(options="-c statement_timeout=90s") as connection:
+        for _ in range(4):
+            copy_rows(connection, 5)
+            small_cluster.tier()
+        small_cluster.query("CREATE TABLE recent_orders AS SELECT generate_series(1, 3) AS id")
+        small_cluster.pause_node("object-store")
+        try:
+            copy_rows(connection, 10)
+            assert count_rows(connection, "recent_orders") == 3
+        finally:
+            small_cluster.resume_node("object-store")

@@ -2,14 +2,8 @@
 
 import random
 
-import pytest
-
 from harness import wait_until
 
-XFAIL_REASON = (
-    "other: Once eviction passes the snapshot of a REPEATABLE READ transaction, its reads of an unchanged resident "
-    "table are cold, and fail with 58030 in an outage of the object store."
-)
 ROW_COUNT = 1000
 
 
@@ -36,7 +30,6 @@ def read_after_eviction(start_cluster, isolation_level: str) -> None:
         assert reader.execute("SELECT count(id) FROM customers").fetchall() == [(ROW_COUNT,)]
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_repeatable_read_needs_no_object_store(start_cluster) -> None:
     read_after_eviction(start_cluster, "REPEATABLE READ")
 

@@ -2,14 +2,8 @@
 
 import random
 
-import pytest
-
 from harness import wait_until
 
-XFAIL_REASON = (
-    "other: One COPY into another table that exceeds the page servers' free disk budget drops the resident tables on "
-    "both replicas at once, so their reads are cold until they are loaded again."
-)
 ROW_COUNT = 1000
 ROW_BYTES = 1 << 18
 
@@ -37,7 +31,6 @@ def read_after_load(start_cluster, transaction_count: int, transaction_mib: int)
     assert cluster.query("SELECT count(id) FROM customers") == [(ROW_COUNT,)]
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_resident_table_outlasts_large_copy(start_cluster) -> None:
     read_after_load(start_cluster, transaction_count=1, transaction_mib=30)
 

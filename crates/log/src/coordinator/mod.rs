@@ -295,6 +295,12 @@ impl Coordinator {
         disks.filter(|disk| disk.limit_bytes > 0).collect()
     }
 
+    /// Returns whether the transcoders or the metadata services are all down or report a problem.
+    pub fn is_tiering_stopped(&self) -> bool {
+        let is_stopped = |role| self.iter_live_nodes(role).all(|record| record.heartbeat.problem.is_some());
+        is_stopped(Role::Transcoder) || is_stopped(Role::Metadata)
+    }
+
     /// Returns the likeliest reason why data is not being tiered.
     pub fn describe_tiering_delay(&self, state: &ControlState) -> String {
         for (role, role_name) in [(Role::Transcoder, "transcoder"), (Role::Metadata, "metadata service")] {

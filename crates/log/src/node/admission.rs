@@ -98,6 +98,8 @@ pub(super) struct Admission {
     bulk_free_bytes: u64,
     /// For how long a disk has been at `BULK_START_PERCENT`.
     bulk_stall_ticks: u64,
+    /// Tiering has stopped, and the open intents have filled a shard's page servers.
+    delays_intents: bool,
     files: FileAdmission,
     tiering_delay: String,
     refuses_transactions: bool,
@@ -152,6 +154,7 @@ impl Admission {
         let get_min_room = |percent| disks.iter().map(|disk| disk.get_bytes_below_percent(percent)).min().unwrap_or(0);
         self.bulk_free_bytes = get_min_room(BULK_LIMIT_PERCENT);
         self.bulk_stall_ticks = if get_min_room(BULK_START_PERCENT) > 0 { 0 } else { self.bulk_stall_ticks + 1 };
+        self.delays_intents = false;
         tiering_delay.clone_into(&mut self.tiering_delay);
         let fullest_disk = disks.iter().min_by_key(|disk| disk.get_free_bytes()).expect("there is a disk");
         self.free_bytes = fullest_disk.get_free_bytes();
@@ -160,6 +163,24 @@ impl Admission {
             true => format!("untiered data is filling the disk budget of {}: {tiering_delay}", fullest_disk.node),
             false => format!("the disk budget of {} is too small for the writes", fullest_disk.node),
         };
+    }
+
+    /// Follows each update while tiering has stopped. Delays further intents, and so in the end refuses them, if no replica of some
+    /// shard has room for the open ones. The tables of such a transaction would be unreadable until a fold.
+    pub fn limit_intents_to_replicas(&mut self, disks: &[DiskUsage], state: &ControlState) {
+        let open_bytes: u64 = state.open_intents.values().map(|intents| intents.byte_count).sum();
+        let shards = &state.layout.shards;
+        let is_full = |disk: &&DiskUsage| {
+            let shard_count = shards.iter().filter(|shard| shard.replicas.contains(&disk.node)).count();
+            open_bytes * shard_count as u64 / shards.len() as u64 > disk.get_bytes_below_percent(BULK_LIMIT_PERCENT)
+        };
+        let full_nodes: Vec<_> = disks.iter().filter(is_full).map(|disk| &disk.node).collect();
+        let full_shard = shards.iter().find(|shard| shard.replicas.iter().all(|node| full_nodes.contains(&node)));
+        if let Some(node) = full_shard.and_then(|shard| shard.replicas.first()) {
+            self.delays_intents = true;
+            self.cause =
+                format!("uncommitted large transactions fill the disk budget of {node}: {}", self.tiering_delay);
+        }
     }
 
     /// Follows each update. `log_bytes` includes the uncommitted records.
@@ -230,7 +251,9 @@ impl Admission {
     pub fn decide_write(&self, write: MeteredWrite) -> Decision {
         let (free_bytes, has_allowance) = match write.class {
             WriteClass::Short => (self.free_bytes, self.allowance_bytes > 0),
-            WriteClass::BulkContinuation => (self.bulk_free_bytes, self.bulk_allowance_bytes > 0),
+            WriteClass::BulkContinuation => {
+                (self.bulk_free_bytes, self.bulk_allowance_bytes > 0 && !self.delays_intents)
+            }
             WriteClass::BulkStart if self.bulk_stall_ticks > MAX_DELAY_TICKS => return Decision::Refuse,
             WriteClass::BulkStart => {
                 (self.bulk_free_bytes, self.bulk_allowance_bytes > 0 && self.bulk_stall_ticks == 0)

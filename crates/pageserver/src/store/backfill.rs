@@ -46,7 +46,7 @@ impl Store {
             view.backfill_count += 1;
             for (&table, resident) in older_view.resident_tables.iter().filter(|(_, old)| old.lsn >= view.purged_lsn) {
                 let layer = restrict_layer(&resident.layer);
-                view.resident_tables.entry(table).or_insert(ResidentTable { layer, lsn: resident.lsn });
+                view.resident_tables.entry(table).or_insert(ResidentTable::new(layer, resident.lsn));
                 view.deleted_ranges.clear_table(table);
             }
             shards.iter().for_each(|shard| view.lower_horizon(shard, older_view.horizons[shard.to_index()]));

@@ -101,6 +101,10 @@ impl Store {
         let replay_position = *self.replay_position.lock();
         let view = self.get_view();
         let (checkpoint, files) = build_checkpoint(&view, replay_position, get_lineage());
+        // The skipped commit is tiered by now, and is about to be evicted.
+        if view.check_complete(checkpoint.position.lsn).is_err() {
+            return Ok(());
+        }
         let mut bytes = postcard::to_extend(&checkpoint, [MAGIC, &[FORMAT_VERSION]].concat())?;
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         if bytes == state.bytes {
@@ -179,7 +183,7 @@ fn load_checkpoint(options: &StoreOptions, disk: &Arc<Disk>) -> Result<Option<Sa
     let layers = checkpoint.layers.into_iter().map(|layer| open_layer(layer, position.lsn)).collect::<Result<_>>()?;
     let mut resident_tables = BTreeMap::new();
     for (table, (layer, lsn)) in checkpoint.resident_tables {
-        resident_tables.insert(table, ResidentTable { layer: open_layer(layer, Lsn::MAX)?, lsn });
+        resident_tables.insert(table, ResidentTable::new(open_layer(layer, Lsn::MAX)?, lsn));
     }
     let store = Store::new(options.clone(), Arc::clone(disk));
     store.update_view(|view| {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
 
 use waterline_types::{ErrorKind, Lsn, Result, ShardSet, TableId, error};
 
@@ -13,6 +14,8 @@ use super::{HistoryLimit, ScanBounds, Store};
 
 /// Layers beyond this share of the disk budget are aging.
 const AGING_PERCENT: u64 = 45;
+/// The share of the disk budget for the linked layers and the files of undecided transactions together.
+const INTENT_EVICTION_PERCENT: u64 = 85;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StoreUsage {
@@ -80,6 +83,21 @@ impl Store {
             || self.get_view().iter_all_layers().any(StackedLayer::is_damaged)
     }
 
+    pub fn set_intent_bytes(&self, byte_count: u64) {
+        self.intent_bytes.store(byte_count, Ordering::Relaxed);
+    }
+
+    /// Returns whether undecided transactions need the space of tiered layers. They count only up to the eviction threshold, so
+    /// that one which cannot fit leaves the newest rows.
+    pub fn needs_space_for_intents(&self, watermark: Lsn) -> bool {
+        let intent_bytes = self.intent_bytes.load(Ordering::Relaxed);
+        intent_bytes > 0 && {
+            let usage = self.get_usage(watermark);
+            let counted_bytes = intent_bytes.min(self.options.eviction_bytes.saturating_sub(usage.untiered_bytes));
+            usage.linked_bytes + counted_bytes > self.disk.budget_bytes / 100 * INTENT_EVICTION_PERCENT
+        }
+    }
+
     /// Evicts a damaged resident table, or else the oldest layer if it is entirely at or below `watermark`, which the
     /// store must have applied. Returns whether it evicted anything.
     ///
@@ -145,12 +163,12 @@ impl Store {
             // A concurrent merge may have discarded the versions at `lsn`.
             let lsn = lsn.max(view.history_lsn);
             match self.copy_resident_table(view, table, lsn) {
-                Ok(layer) => self.update_view(|view| {
+                Ok(copy) => self.update_view(|view| {
                     let current = view.resident_tables.get_mut(&table);
                     if let Some(current) = current.filter(|current| current.layer.is_identical(&resident.layer))
                         && current.lsn < lsn
                     {
-                        *current = ResidentTable { layer, lsn };
+                        *current = copy;
                     }
                 }),
                 Err(error) => {
@@ -162,20 +180,23 @@ impl Store {
         has_space
     }
 
-    fn copy_resident_table(&self, view: &View, table: TableId, lsn: Lsn) -> Result<StackedLayer> {
+    fn copy_resident_table(&self, view: &View, table: TableId, lsn: Lsn) -> Result<ResidentTable> {
         let resident = &view.resident_tables[&table];
         let bounds = ScanBounds::for_table(table, resident.layer.visibility.shards, lsn, lsn);
         let changes = ScanBounds { base_lsn: resident.lsn, ..bounds.clone() };
-        if view.scan_stack(&changes, false, |_| Ok(ControlFlow::Break(())))?.is_continue() {
-            return Ok(resident.layer.clone());
-        }
+        let mut last_change_lsn = None;
+        let _ = view.scan_stack(&changes, false, |entry| {
+            last_change_lsn = last_change_lsn.max(Some(entry.lsn));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        let Some(last_change_lsn) = last_change_lsn else { return Ok(ResidentTable { lsn, ..resident.clone() }) };
         let mut writer = self.create_layer_writer()?;
         let _ = view.scan_stack(&bounds, true, |entry| self.push_resident_row(&mut writer, table, entry))?;
         let mut layer = writer.finish_layer(Lsn::ZERO)?;
         // The rows still have their dropped columns.
         layer.inherit_purge_state(view.iter_all_layers().filter(|input| input.list_tables().contains(&table)));
         layer.descriptor.purge_request_lsn = layer.descriptor.purge_request_lsn.min(view.active.purge_request_lsn);
-        Ok(StackedLayer::from_file(layer, bounds.shards))
+        Ok(ResidentTable { layer: StackedLayer::from_file(layer, bounds.shards), lsn, last_change_lsn })
     }
 
     /// Skips a deletion. Fails with `LimitExceeded` once the copy exceeds the space for all resident tables.
@@ -195,14 +216,19 @@ impl Store {
     /// Drops every version at or below `lsn`, and every cached row and page. The column files must cover `lsn`.
     pub fn evict_through(&self, lsn: Lsn) {
         self.update_view(|view| {
-            self.freeze_active(view);
-            let lsn = lsn.max(view.evicted_lsn);
-            view.layers.retain(|layer| layer.get_max_lsn() > lsn);
-            view.layers.iter_mut().for_each(|layer| layer.visibility.evicted_lsn = lsn);
+            self.evict_versions(view, lsn);
             view.resident_tables.clear();
-            view.raise_horizons(&ShardSet::ALL, lsn, &BTreeSet::new());
         });
         self.disk.page_cache.clear();
+    }
+
+    /// Drops the versions at or below `lsn` from the layers, and the resident copies that need them.
+    pub(super) fn evict_versions(&self, view: &mut View, lsn: Lsn) {
+        self.freeze_active(view);
+        let lsn = lsn.max(view.evicted_lsn);
+        view.layers.retain(|layer| layer.get_max_lsn() > lsn);
+        view.layers.iter_mut().for_each(|layer| layer.visibility.evicted_lsn = lsn);
+        view.raise_horizons(&ShardSet::ALL, lsn, &BTreeSet::new());
     }
 
     /// Evicts the pages of the layers that were merged or evicted, which would displace those of live layers.

@@ -26,12 +26,14 @@ mod purge;
 mod record_applier;
 mod resident_extension;
 mod row_scan;
+mod skipped_commits;
 mod split_writer;
 mod stacked_layer;
 mod view;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -114,13 +116,22 @@ pub struct Store {
     view: RwLock<Arc<View>>,
     replay_position: Mutex<ReplayPosition>,
     checkpoint: Mutex<CheckpointState>,
+    /// The files of undecided transactions.
+    intent_bytes: AtomicU64,
 }
 
 impl Store {
     fn new(options: StoreOptions, disk: Arc<Disk>) -> Self {
         let active = MemoryTable::new(options.memory_table_bytes as usize, ReplayPosition::default(), Lsn::ZERO);
         let view = RwLock::new(Arc::new(View::new(active)));
-        Self { options, disk, view, replay_position: Mutex::default(), checkpoint: Mutex::default() }
+        Self {
+            options,
+            disk,
+            view,
+            replay_position: Mutex::default(),
+            checkpoint: Mutex::default(),
+            intent_bytes: 0.into(),
+        }
     }
 
     /// Records that every commit through `position` has been applied.
@@ -196,7 +207,7 @@ impl Store {
             let is_usable =
                 view.get_min_base_lsn(table, &layer.visibility.shards).is_ok_and(|base_lsn| base_lsn <= lsn);
             if is_usable {
-                view.resident_tables.insert(table, ResidentTable { layer, lsn });
+                view.resident_tables.insert(table, ResidentTable::new(layer, lsn));
                 view.deleted_ranges.clear_table(table);
             }
             is_usable
@@ -242,6 +253,9 @@ impl Store {
         let mut current = self.view.write();
         let mut view = View::clone(&current);
         let result = update(&mut view);
+        for table in Vec::from_iter(view.iter_incomplete_tables()) {
+            view.resident_tables.remove(&table);
+        }
         let View { resident_tables, attachment_lsns, .. } = &mut view;
         resident_tables.retain(|table, copy| attachment_lsns.get(table).is_none_or(|&lsn| lsn <= copy.lsn));
         view.layer_map = Arc::new(LayerMap::build(&view.layers));

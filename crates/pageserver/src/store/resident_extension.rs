@@ -30,6 +30,7 @@ impl Store {
         let view = self.get_view();
         let copy = view.resident_tables.get(&table);
         let lsn = lsn.max(view.history_lsn).max(copy.map_or(Lsn::ZERO, |copy| copy.lsn));
+        view.check_table_complete(table, lsn)?;
         let mut inputs = vec![StackedLayer::new(Source::Memory(Arc::clone(&view.active)), ShardSet::ALL)];
         inputs.extend(view.iter_all_layers().filter(|layer| layer.list_tables().contains(&table)).cloned());
         let mut missing_shards = shards.subtract(&view.get_resident_shards(table));

@@ -12,6 +12,7 @@ use super::filter::KeyHash;
 use super::layer_map::LayerMap;
 use super::memory_table::MemoryTable;
 use super::page::Entry;
+use super::skipped_commits::SkippedCommit;
 use super::stacked_layer::{Source, StackedLayer, scan_layers};
 use super::{KeyRead, Probe, Version};
 
@@ -21,6 +22,14 @@ use super::{KeyRead, Probe, Version};
 pub(super) struct ResidentTable {
     pub layer: StackedLayer,
     pub lsn: Lsn,
+    /// The table has the same rows at every position from this one through `lsn`.
+    pub last_change_lsn: Lsn,
+}
+
+impl ResidentTable {
+    pub fn new(layer: StackedLayer, lsn: Lsn) -> Self {
+        Self { layer, lsn, last_change_lsn: lsn }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +58,8 @@ pub struct View {
     /// horizon, and no resident copy is older.
     pub(super) attachment_lsns: Arc<BTreeMap<TableId, Lsn>>,
     pub(super) last_attachment_lsn: Lsn,
+    /// Oldest first.
+    pub(super) skipped_commits: Vec<SkippedCommit>,
     /// The highest LSN that was evicted.
     pub(super) evicted_lsn: Lsn,
     /// Versions that were replaced at or below this LSN may be missing, so reads below it are refused.
@@ -88,6 +99,7 @@ impl View {
             horizons: vec![Lsn::MAX; SHARD_COUNT],
             attachment_lsns: Arc::default(),
             last_attachment_lsn: Lsn::ZERO,
+            skipped_commits: Vec::new(),
             evicted_lsn: Lsn::ZERO,
             history_lsn: Lsn::ZERO,
             purged_lsn: Lsn::ZERO,
@@ -176,6 +188,12 @@ impl View {
         shards.is_subset(&resident.layer.visibility.shards).then_some(resident.lsn)
     }
 
+    /// Returns the position of the resident copy of `table` if that is above `lsn` and has the same rows, and otherwise `lsn`.
+    pub fn get_equivalent_lsn(&self, table: TableId, shards: &ShardSet, lsn: Lsn) -> Lsn {
+        let copy = self.resident_tables.get(&table).filter(|copy| shards.is_subset(&copy.layer.visibility.shards));
+        copy.filter(|copy| copy.last_change_lsn <= lsn).map_or(lsn, |copy| copy.lsn.max(lsn))
+    }
+
     #[inline]
     pub fn check_readable(&self, lsn: Lsn, horizon: Lsn) -> Result<()> {
         match horizon.max(self.history_lsn) {
@@ -204,7 +222,14 @@ impl View {
         // An attached file may have inserted the key again.
         let is_current = |version: &Version| version.row.is_some() || version.lsn >= attachment_lsn;
         let horizon = self.get_shard_horizon(shard)?.max(attachment_lsn);
+        if lsn < horizon
+            && let equivalent_lsn = self.get_equivalent_lsn(table, &ShardSet::from_iter([shard]), lsn)
+            && equivalent_lsn > lsn
+        {
+            return self.read_row(&KeyRead { lsn: equivalent_lsn, ..*read });
+        }
         self.check_readable(lsn, horizon)?;
+        self.check_table_complete(table, lsn)?;
         let hash = KeyHash::new(table, key);
         let Probe { version, mut has_newer_version } = self.active.probe_key(read, hash);
         let needs_layers = version.is_none();
@@ -254,6 +279,7 @@ impl View {
             return Err(error!(BelowHorizon, "base {} is below the eviction horizon {min_base_lsn}", bounds.base_lsn));
         }
         self.check_readable(bounds.lsn, min_base_lsn)?;
+        self.check_table_complete(bounds.table, bounds.lsn)?;
         self.scan_stack(bounds, false, visit)
     }
 

@@ -133,6 +133,36 @@ impl Fixture {
         }
     }
 
+    /// Only a resident copy may answer it.
+    fn check_read_below_horizon(&mut self) {
+        let (key, view) = (self.draw_key(), self.store.get_view());
+        let lsn = Lsn(view.get_max_horizon().0.saturating_sub(self.random.random_range(0..4)));
+        if let Ok(Lookup::Found(version)) = view.read_row(&build_read(key.0, &key.1, lsn)) {
+            assert_eq!(version, self.get_expected_row(&key, lsn), "{key:?} at {lsn}");
+        }
+    }
+
+    /// Misses a commit to one table, which must be unreadable until that is tiered, while other work continues.
+    fn skip_commit(&mut self) {
+        let table = self.draw_key().0;
+        self.lsn = self.lsn.next();
+        for id in (0..KEY_COUNT).step_by(7) {
+            let row = self.random.random_ratio(1, 2).then_some(Bytes::from_static(b"skipped"));
+            self.versions.entry((table, build_key(id))).or_default().insert(self.lsn, row);
+        }
+        self.store.skip_commit(self.lsn, [table].into());
+        self.commit_writes(40, false);
+        self.store.evict_skipped_commits(self.watermark);
+        self.flush_and_evict();
+        assert!(self.store.get_view().read_row(&build_read(table, &build_key(7), self.lsn)).is_err());
+        self.watermark = self.lsn;
+        self.save_checkpoint();
+        if self.random.random_ratio(1, 3) {
+            self.restart_store();
+        }
+        self.store.evict_skipped_commits(self.watermark);
+    }
+
     fn check_range_read(&mut self) {
         let (first_lsn, second_lsn) = (self.draw_readable_lsn(), self.draw_readable_lsn());
         let (base_lsn, lsn) = (first_lsn.min(second_lsn), first_lsn.max(second_lsn));
@@ -361,6 +391,8 @@ impl Fixture {
             566..572 => drop(self.store.evict_nonresident_rows(self.watermark).unwrap()),
             572..574 => self.store.begin_purge(self.watermark),
             574..586 => drop(self.store.continue_purge(&self.get_history_limit()).unwrap()),
+            586 => self.skip_commit(),
+            587..640 => self.check_read_below_horizon(),
             _ => self.check_point_read(),
         }
     }
