@@ -60,7 +60,7 @@ pub enum Scenario {
     DegradedLinks,
     /// Before the random faults, lock owners fail under open transactions, which must keep their locks.
     LockRecovery,
-    /// Before the random faults, lock requests are delayed across two changes of owner, and then single links are cut.
+    /// Before the random faults, lock requests are delayed across two changes of owner, and then a link is cut under open claims.
     LateLockRequests,
     /// Before the random faults, clients return from a pause together with a leader that was deposed during it.
     DeposedLeader,

@@ -63,14 +63,16 @@ impl Machine {
     }
 }
 
-/// A transaction on one account that a scenario prescribes.
+/// A transaction that a scenario prescribes.
 #[derive(Clone, Copy)]
 pub enum DirectedTransaction {
     /// Commits after the duration.
     Update(u64, Duration),
-    /// Rolls back after the duration, as does the next.
+    /// Rolls back after the duration, as do the following ones.
     Lock(u64, Duration),
     ReserveForIncrement(u64, Duration),
+    /// Inserts the next value of the sequence in a transaction block.
+    Insert(Duration),
 }
 
 pub struct World {

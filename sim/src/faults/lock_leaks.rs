@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use waterline_types::NodeName;
+
 use super::Cluster;
 use crate::world::DirectedTransaction;
 
@@ -13,7 +15,10 @@ const STEP_MS: u64 = 300;
 const RETURN_TIMEOUT_MS: u64 = 25_000;
 /// Covers the life of a key reservation. It is below the clients' `retry_timeout_ms`.
 const RELEASE_TIMEOUT_MS: u64 = 20_000;
-const BROKEN_LINK_ROUND_COUNT: usize = 3;
+/// The first few inserts make the client reserve its keys.
+const BLOCK_COUNT: usize = 20;
+/// Exceeds the life of a key reservation.
+const BLOCK_MS: u64 = 12_000;
 
 impl Cluster {
     /// Transactions end while their shards are away from a page server, which gets their requests after its shards have
@@ -48,14 +53,19 @@ impl Cluster {
         world.delayed_page_server.take();
         self.operator.sleep_ms(STEP_MS).await;
         self.require_no_locks().await;
+        self.cut_link_under_claims(&clients[0], &victim).await;
+    }
 
-        for client in clients.iter().cycle().take(BROKEN_LINK_ROUND_COUNT) {
-            self.operator.sleep_ms(STARTUP_MS).await;
-            self.isolate_machine(client, &victim);
-            self.operator.sleep_ms(STARTUP_MS).await;
-            self.require_no_locks().await;
-            self.heal_faults();
+    /// The key reservation of `client` must end with its blocks, although `page_server` never gets their claims.
+    async fn cut_link_under_claims(&mut self, client: &NodeName, page_server: &NodeName) {
+        self.world.is_load_stopped.set(true);
+        for _ in 0..BLOCK_COUNT {
+            self.start_transaction(client, DirectedTransaction::Insert(Duration::from_millis(BLOCK_MS)));
+            self.operator.sleep_unstalled_ms(100).await;
         }
+        self.isolate_machine(client, page_server);
+        self.require_no_locks().await;
+        self.heal_faults();
     }
 
     /// Stops the load until every lock table and every client's lock registry is empty.

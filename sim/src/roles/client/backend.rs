@@ -10,7 +10,7 @@ use waterline_types::{ColumnMask, ErrorKind, Lsn, Result, error};
 
 use super::block::BlockStatement;
 use super::gateway::SimulatedGateway;
-use super::sales::{FreeIds, run_sale};
+use super::sales::{FreeIds, insert_in_block, run_sale};
 use crate::model::{Attempt, Read, ReadKind, TABLE, encode_key, encode_row};
 use crate::world::{DirectedTransaction, World};
 use crate::{PlantedFault, Scenario};
@@ -59,19 +59,19 @@ impl<'a> Backend<'a> {
     }
 
     pub async fn run_directed_transaction(&mut self, transaction: DirectedTransaction) {
-        let (account, duration) = match transaction {
-            DirectedTransaction::Update(account, duration) => {
-                return self.run_and_check_transaction(Some((account, duration))).await;
-            }
-            DirectedTransaction::Lock(account, duration)
-            | DirectedTransaction::ReserveForIncrement(account, duration) => (account, duration),
+        use DirectedTransaction::{Insert, Lock, ReserveForIncrement, Update};
+        let duration = match transaction {
+            Update(account, duration) => return self.run_and_check_transaction(Some((account, duration))).await,
+            Lock(_, duration) | ReserveForIncrement(_, duration) | Insert(duration) => duration,
         };
         let hold_lock = async {
-            let key = encode_key(account);
-            match transaction {
-                DirectedTransaction::Lock(..) => drop(self.lock_account(&key, LockMode::Update).await),
-                _ => drop(self.transaction.get_storage_mut().channel.prefetch_for_increment(TABLE, &key).await),
-            }
+            let _ = match transaction {
+                Lock(account, _) => self.lock_account(&encode_key(account), LockMode::Update).await.map(drop),
+                ReserveForIncrement(account, _) => {
+                    self.transaction.get_storage_mut().channel.prefetch_for_increment(TABLE, &encode_key(account)).await
+                }
+                _ => insert_in_block(self.world, self.client, &mut self.transaction, self.free_ids).await,
+            };
             std::future::pending::<()>().await;
         };
         let _ = tokio::time::timeout(duration, hold_lock).await;

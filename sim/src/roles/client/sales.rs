@@ -12,7 +12,7 @@ use waterline_types::{ColumnMask, Record, Result, RowBuilder, SequenceId, Value}
 
 use super::block::BlockStatement;
 use super::gateway::SimulatedGateway;
-use crate::model::{TABLE, decode_counter, encode_key};
+use crate::model::{TABLE, decode_counter, encode_key, encode_row};
 use crate::world::World;
 
 const COUNTER_KEYS: Range<u64> = 100..103;
@@ -51,6 +51,19 @@ pub async fn run_sale(
         tokio::time::sleep(Duration::from_millis(world.draw_number(0..200))).await;
     }
     increment_counter(world, transaction, &counter_key).await
+}
+
+/// Begins a transaction block whose first statement inserts a new id.
+pub async fn insert_in_block(
+    world: &World,
+    client: &Client,
+    transaction: &mut Transaction<SimulatedGateway>,
+    free_ids: &FreeIds,
+) -> Result<()> {
+    let statement = BlockStatement::begin(client, transaction);
+    let id = allocate_id(transaction, free_ids).await?;
+    transaction.insert(TABLE, encode_key(id), encode_row(id), 0).await?;
+    statement.end(world, transaction).await
 }
 
 async fn allocate_id(transaction: &mut Transaction<SimulatedGateway>, free_ids: &FreeIds) -> Result<u64> {
