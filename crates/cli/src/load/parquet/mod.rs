@@ -3,6 +3,7 @@
 mod conversion;
 mod cursor;
 mod footer;
+mod range_index;
 mod value;
 
 use std::fs::File;
@@ -18,6 +19,7 @@ use parquet::basic::Type;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 
 use self::cursor::{PhysicalValue, open_cursor};
+use self::range_index::RangeIndex;
 use self::value::{Annotation, has_julian_dates};
 use super::csv::append_quoted_field;
 use super::destination::TableColumn;
@@ -28,8 +30,14 @@ const VALUE_BYTES: usize = 12;
 /// pandas stores the row labels of a filtered data frame under this name.
 const PANDAS_INDEX_NAME: &str = "__index_level_0__";
 
+enum ColumnSource {
+    /// Has its index in the file's schema.
+    Stored(usize),
+    Generated(RangeIndex),
+}
+
 struct FileColumn {
-    index: usize,
+    source: ColumnSource,
     annotation: Annotation,
     has_julian_dates: bool,
     table_column: TableColumn,
@@ -67,7 +75,7 @@ fn count_rows(metadata: &ParquetMetaData) -> Result<usize> {
     Ok(row_count as usize)
 }
 
-fn match_columns(file: &FileMetaData, table_columns: &[TableColumn]) -> Result<Vec<FileColumn>> {
+fn match_columns(file: &FileMetaData, row_count: usize, table_columns: &[TableColumn]) -> Result<Vec<FileColumn>> {
     let (schema, arrow_schema, mut columns) = (file.schema_descr(), read_arrow_schema(file), Vec::new());
     for (index, field) in schema.root_schema().get_fields().iter().enumerate() {
         let name = field.name();
@@ -78,13 +86,21 @@ fn match_columns(file: &FileMetaData, table_columns: &[TableColumn]) -> Result<V
         let has_julian_dates = has_julian_dates(&schema.column(index), file);
         match find_column(table_columns, name) {
             Some(column) => {
-                columns.push(FileColumn { index, annotation, has_julian_dates, table_column: column.clone() })
+                let source = ColumnSource::Stored(index);
+                columns.push(FileColumn { source, annotation, has_julian_dates, table_column: column.clone() })
             }
             None => ensure!(
                 name == PANDAS_INDEX_NAME && field.get_physical_type() == Type::INT64 && annotation == Annotation::None,
                 "{name:?} is not a column of the table"
             ),
         }
+    }
+    if let Some(index) = RangeIndex::find_index(file, row_count)
+        && let Some(table_column) = find_column(table_columns, &index.name).cloned()
+        && columns.iter().all(|column| column.table_column.name != table_column.name)
+    {
+        let source = ColumnSource::Generated(index);
+        columns.push(FileColumn { source, annotation: Annotation::None, has_julian_dates: false, table_column });
     }
     ensure!(!columns.is_empty(), "it has no column");
     Ok(columns)
@@ -95,8 +111,10 @@ impl ParquetFile {
     pub fn open_file(path: &Path, columns: &[TableColumn]) -> Result<(Self, Vec<TableColumn>)> {
         catch_panic(|| {
             let metadata = footer::read_footer(&File::open(path)?).context("cannot read the Parquet footer")?;
-            let columns = match_columns(metadata.file_metadata(), columns)?;
-            let row_count = count_rows(&metadata).context("the Parquet footer is inconsistent")?;
+            let row_count = count_rows(&metadata).context("the Parquet footer is inconsistent");
+            // A nested column makes the counts differ too, and has the clearer error.
+            let columns = match_columns(metadata.file_metadata(), *row_count.as_ref().unwrap_or(&0), columns)?;
+            let row_count = row_count?;
             let table_columns = columns.iter().map(|column| column.table_column.clone()).collect();
             Ok((Self { metadata, columns, row_count }, table_columns))
         })
@@ -121,8 +139,12 @@ impl ParquetFile {
             }
             let mut cursors = Vec::new();
             for column in columns {
-                let cursor = open_cursor(&file, group, column.index)
-                    .and_then(|mut cursor| cursor.skip_rows(rows.start - group_rows.start).map(|()| cursor));
+                let cursor = match &column.source {
+                    ColumnSource::Stored(index) => open_cursor(&file, group, *index),
+                    ColumnSource::Generated(index) => Ok(index.open_cursor(group_rows.start)),
+                };
+                let cursor =
+                    cursor.and_then(|mut cursor| cursor.skip_rows(rows.start - group_rows.start).map(|()| cursor));
                 cursors.push(cursor.with_context(|| describe_value(rows.start, column))?);
             }
             for row in rows {
@@ -156,7 +178,8 @@ impl ParquetFile {
             Ok(())
         };
         let has_long_values = |column: &&FileColumn| {
-            let descriptor = self.metadata.file_metadata().schema_descr().column(column.index);
+            let ColumnSource::Stored(index) = column.source else { return false };
+            let descriptor = self.metadata.file_metadata().schema_descr().column(index);
             descriptor.physical_type() == Type::BYTE_ARRAY || descriptor.type_length() > 2 * VALUE_BYTES as i32
         };
         let (columns, mut string_bytes) = (Vec::from_iter(self.columns.iter().filter(has_long_values)), 0);
