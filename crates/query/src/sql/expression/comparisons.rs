@@ -137,13 +137,23 @@ impl Binder<'_> {
         (old.expression == new.expression).then_some(narrowed)
     }
 
-    pub(in crate::sql) fn compare_values(&mut self, left: Value, operator: Operator, right: Value) -> Result<Expr> {
+    /// `operator` must be the one that PostgreSQL looks up for each pair of fields, also if the binder then uses others.
+    pub(super) fn refuse_comparison_overload<'v>(
+        &self,
+        left: impl IntoIterator<Item = &'v Value>,
+        operator: Operator,
+        right: impl IntoIterator<Item = &'v Value>,
+    ) -> Result<()> {
         let name = match operator {
             Operator::NotEq => "<>".to_owned(),
             Operator::IsDistinctFrom | Operator::IsNotDistinctFrom => "=".to_owned(),
             _ => operator.to_string(),
         };
-        self.refuse_user_overload(&name, [&left, &right])?;
+        left.into_iter().zip(right).try_for_each(|(left, right)| self.refuse_user_overload(&name, [left, right]))
+    }
+
+    pub(in crate::sql) fn compare_values(&mut self, left: Value, operator: Operator, right: Value) -> Result<Expr> {
+        self.refuse_comparison_overload([&left], operator, [&right])?;
         let left = self.narrow_constant(&left, &right).unwrap_or(left);
         let right = self.narrow_constant(&right, &left).unwrap_or(right);
         let needs_order = matches!(operator, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq);
@@ -168,6 +178,7 @@ impl Binder<'_> {
         }
         check_count(left.len(), MAX_DEPTH / 2, "fields in a row comparison")?;
         self.budget.charge_expression(&left[0].expression, 1)?;
+        self.refuse_comparison_overload(&left[..1], operator, right)?;
         let mut compare_first = |operator| self.compare_values(left[0].clone(), operator, right[0].clone());
         if left.len() == 1 {
             return compare_first(operator);
@@ -199,23 +210,25 @@ impl Binder<'_> {
             (AexprDistinct, _) => self.compare_with_node(&left, Operator::IsDistinctFrom, right),
             (AexprNotDistinct, _) => self.compare_with_node(&left, Operator::IsNotDistinctFrom, right),
             (AexprIn, operator) => {
-                let is_member = self.bind_in_list(&left, &expect_node!(right, List).items)?;
-                Ok(if operator == Some(Operator::Eq) { is_member } else { !is_member })
+                let operator = operator.unwrap_or(Operator::NotEq);
+                let is_member = self.bind_in_list(&left, operator, &expect_node!(right, List).items)?;
+                Ok(if operator == Operator::Eq { is_member } else { !is_member })
             }
             (kind @ (AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym), _) => {
                 let bounds = &expect_node!(right, List).items;
-                let mut compare_with_bounds = |lower, upper| -> Result<Expr> {
-                    Ok(self.compare_with_node(&left, Operator::GtEq, lower)?.and(self.compare_with_node(
-                        &left,
-                        Operator::LtEq,
-                        upper,
-                    )?))
+                let (lower_operator, upper_operator, bound_connective, order_connective) = match kind {
+                    AexprBetween | AexprBetweenSym => (Operator::GtEq, Operator::LtEq, Operator::And, Operator::Or),
+                    _ => (Operator::Lt, Operator::Gt, Operator::Or, Operator::And),
                 };
-                let mut is_between = compare_with_bounds(&bounds[0], &bounds[1])?;
-                if matches!(kind, AexprBetweenSym | AexprNotBetweenSym) {
-                    is_between = is_between.or(compare_with_bounds(&bounds[1], &bounds[0])?);
-                }
-                Ok(if matches!(kind, AexprBetween | AexprBetweenSym) { is_between } else { !is_between })
+                let mut compare_with_bounds = |lower, upper| -> Result<Expr> {
+                    let lower = self.compare_with_node(&left, lower_operator, lower)?;
+                    Ok(binary_expr(lower, bound_connective, self.compare_with_node(&left, upper_operator, upper)?))
+                };
+                let condition = compare_with_bounds(&bounds[0], &bounds[1])?;
+                Ok(match kind {
+                    AexprBetween | AexprNotBetween => condition,
+                    _ => binary_expr(condition, order_connective, compare_with_bounds(&bounds[1], &bounds[0])?),
+                })
             }
             (kind @ (AexprOpAny | AexprOpAll), _) if left.len() == 1 => {
                 let mut conditions = Vec::new();
@@ -235,7 +248,8 @@ impl Binder<'_> {
     }
 
     /// If several members read no column, PostgreSQL first converts those to a common type with the left operand.
-    fn bind_in_list(&mut self, left: &[Value], members: &[Node]) -> Result<Expr> {
+    /// `operator` is `<>` for NOT IN, whose result the caller negates.
+    fn bind_in_list(&mut self, left: &[Value], operator: Operator, members: &[Node]) -> Result<Expr> {
         let mut rows =
             members.iter().map(|member| self.bind_expressions(list_row_fields(member))).collect::<Result<Vec<_>>>()?;
         let schema = self.get_scope().plan.schema().clone();
@@ -252,6 +266,7 @@ impl Binder<'_> {
                 *constant = self.coerce_value(constant.clone(), common_type)?;
             }
         }
+        rows.iter().try_for_each(|row| self.refuse_comparison_overload(left, operator, row))?;
         Ok(build_disjunction(rows.iter().map(|row| self.compare_rows(left, Operator::Eq, row)).collect::<Result<_>>()?))
     }
 

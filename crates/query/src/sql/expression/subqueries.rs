@@ -27,12 +27,14 @@ impl Binder<'_> {
             (kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink), _) => {
                 let name = if link.oper_name.is_empty() { "=".to_owned() } else { get_object_name(&link.oper_name) };
                 let is_all = kind == SubLinkType::AllSublink;
-                let operator = parse_comparison_operator(&name)
-                    .and_then(|operator| if is_all { operator.negate() } else { Some(operator) });
-                let Some(operator) = operator else {
+                let operators =
+                    parse_comparison_operator(&name).and_then(|operator| Some((operator, operator.negate()?)));
+                let Some((operator, negation)) = operators else {
                     bail!(Unsupported, "the operator {name} with ANY or ALL of a subquery")
                 };
                 let left = self.bind_expressions(list_row_fields(get_child(&link.testexpr)))?;
+                self.refuse_comparison_overload(&left, operator, &columns)?;
+                let operator = if is_all { negation } else { operator };
                 let is_any = self.build_any_test(&left, operator, relation, &columns, distinguishes_null || is_all)?;
                 Ok(Value::from_condition(if is_all { !is_any } else { is_any }))
             }
