@@ -313,14 +313,22 @@ impl Binder<'_> {
         }
         let key_columns: Vec<_> = grouping.values.iter().flat_map(|value| value.expression.column_refs()).collect();
         let is_in_key = |deferred: &Deferred| key_columns.iter().any(|column| deferred.provides_column(column));
-        let has_subquery_key = self.get_scope().deferred.iter().any(is_in_key);
+        let is_uncorrelated =
+            |deferred: &Deferred| matches!(deferred, Deferred::Row { conditions, .. } if conditions.is_empty());
+        let key_subqueries = self.get_scope().deferred.iter().filter(|deferred| is_in_key(deferred));
+        let has_uncorrelated_key = key_subqueries.map(is_uncorrelated).reduce(|left, right| left || right);
         self.require_columns(aggregation.keys.iter().chain(&aggregation.calls).map(|column| &column.1), None)?;
         // A subquery has new columns at each binding, so a copy of the key would not be matched with it.
-        let is_subquery = |deferred: &Deferred| !matches!(deferred, Deferred::Window(_));
-        if grouping.has_several_sets() && has_subquery_key && self.get_scope().deferred.iter().any(is_subquery) {
+        // The copy of a correlated one is correlated too.
+        let may_be_copy = |deferred: &Deferred| {
+            !matches!(deferred, Deferred::Window(_))
+                && has_uncorrelated_key
+                    .is_some_and(|is_key_uncorrelated| is_key_uncorrelated || !is_uncorrelated(deferred))
+        };
+        if grouping.has_several_sets() && self.get_scope().deferred.iter().any(may_be_copy) {
             bail!(
                 Unsupported,
-                "a subquery both in a key of grouping sets and after them; name the key by its position"
+                "a subquery both in a key of grouping sets and after them; name the key by its position, or compute it in FROM"
             );
         }
 
