@@ -12,7 +12,10 @@ pub fn quote_literal(text: &str) -> String {
 
 /// Until the transaction ends, statements run as `role_name`, which no function can leave. Empty means the superuser.
 pub fn format_role_statement(role_name: &str) -> String {
-    format!("SET LOCAL waterline.restricted_role = {};", quote_literal(role_name))
+    format!(
+        "SET LOCAL waterline.ignore_forced_row_security = on; SET LOCAL waterline.restricted_role = {};",
+        quote_literal(role_name)
+    )
 }
 
 fn format_assignment(name: &str, value: &str) -> String {
@@ -23,6 +26,9 @@ fn format_assignment(name: &str, value: &str) -> String {
 pub struct SourceSettings {
     pub values: BTreeMap<String, String>,
     pub search_path: String,
+    /// By role, for those that have their own.
+    #[serde(default)]
+    pub role_search_paths: BTreeMap<String, String>,
     /// The source's `lc_monetary`, if it stores `money` with another number of fractional digits than the C locale.
     pub monetary_locale: Option<String>,
 }
@@ -41,8 +47,8 @@ impl SourceSettings {
 
     /// Returns a script after which the transaction writes tables as `owner_name`.
     pub fn format_write_script(&self, owner_name: &str) -> String {
-        let search_path = match self.search_path.trim() {
-            "" => "pg_catalog".to_owned(),
+        let search_path = match self.role_search_paths.get(owner_name).unwrap_or(&self.search_path).trim() {
+            "" | "\"\"" => "pg_catalog".to_owned(),
             schemas => format!("pg_catalog, {schemas}"),
         };
         format!(

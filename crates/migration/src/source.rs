@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
-use crate::{MINIMAL_OPTIONS, SESSION_OPTIONS};
+use crate::SESSION_OPTIONS;
 
 /// The parameter exists since PostgreSQL 17. The statement prints nothing.
 pub const DISABLE_TRANSACTION_TIMEOUT: &str =
@@ -131,7 +131,7 @@ impl Source {
 
     pub fn create_script_command(&self, script: &str) -> Result<Command> {
         let (mut command, mut input) = (self.create_psql_command(""), tempfile::tempfile()?);
-        writeln!(input, "{DISABLE_TRANSACTION_TIMEOUT}{script}")?;
+        writeln!(input, "SET search_path = pg_catalog; {DISABLE_TRANSACTION_TIMEOUT}{script}")?;
         input.rewind()?;
         command.stdin(input);
         Ok(command)
@@ -141,10 +141,10 @@ impl Source {
         self.create_script_command(script)?.spawn().context("cannot run psql")
     }
 
-    /// Runs `script` without the options that give values one text form.
+    /// Runs `script` without the options that give values one text form. The `reset_val` of `search_path` is the login's.
     pub async fn run_with_default_settings(&self, script: &str) -> Result<String> {
         let mut command = self.create_script_command(script)?;
-        command.env("PGOPTIONS", format!("{} {MINIMAL_OPTIONS}", self.url.options));
+        command.env("PGOPTIONS", &self.url.options);
         wait_for_output(command.spawn().context("cannot run psql")?).await
     }
 

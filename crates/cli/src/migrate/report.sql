@@ -26,11 +26,14 @@ WITH RECURSIVE type_parts (whole, part) AS (
     SELECT contypid, function_oid FROM check_calls WHERE contypid <> 0
     UNION SELECT whole, function_oid FROM type_parts JOIN type_calls ON part = type_oid
 ), table_calls (table_oid, function_oid) AS (
-    -- The functions without default privileges that the insertion of a row calls.
+    -- The functions without default privileges that the insertion of a row, or the planning of a read, calls.
     SELECT conrelid, function_oid FROM check_calls
     UNION SELECT typrelid, function_oid FROM type_calls JOIN pg_type ON oid = type_oid
     UNION SELECT coalesce(indrelid, objid), function_oid FROM restricted_calls LEFT JOIN pg_index ON indexrelid = objid
     WHERE classid = 'pg_class'::regclass
+    UNION SELECT relid::oid, function_oid FROM restricted_calls
+    JOIN pg_partitioned_table ON (classid, objid) = ('pg_class'::regclass, partrelid), pg_partition_tree(partrelid)
+    UNION SELECT stxrelid, function_oid FROM restricted_calls JOIN pg_statistic_ext ON (classid, objid) = ('pg_statistic_ext'::regclass, oid)
     UNION SELECT adrelid, function_oid FROM restricted_calls JOIN pg_attrdef ON (classid, objid) = ('pg_attrdef'::regclass, oid)
     JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's'
 )

@@ -19,6 +19,11 @@ WITH stored (is_own, name, value) AS (
     SELECT setdatabase <> 0, lower(split_part(setting, '=', 1)), substr(setting, strpos(setting, '=') + 1)
     FROM pg_db_role_setting, unnest(setconfig) AS setting
     WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+), role_paths (role_oid, value) AS (
+    SELECT DISTINCT ON (setrole) setrole, substr(setting, strpos(setting, '=') + 1) FROM pg_db_role_setting, unnest(setconfig) AS setting
+    WHERE setrole <> 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        AND lower(split_part(setting, '=', 1)) = 'search_path'
+    ORDER BY setrole, setdatabase DESC
 ), own AS (
     SELECT name, value FROM stored WHERE is_own
 ), names (name) AS (
@@ -39,7 +44,11 @@ SELECT json_build_object(
     'values', (SELECT json_object_agg(name, value) FROM resolved),
     'inferred_names', ARRAY(SELECT name FROM resolved WHERE is_overridden AND NOT is_stored),
     'own_names', ARRAY(SELECT name FROM own),
-    'search_path', coalesce((SELECT value FROM own WHERE name = 'search_path'), '\"$user\", public'),
+    'search_path', (SELECT coalesce((SELECT value FROM stored WHERE name = 'search_path' ORDER BY is_own DESC LIMIT 1),
+        CASE WHEN source = 'session' AND NOT EXISTS (SELECT FROM role_paths WHERE pg_get_userbyid(role_oid) = session_user) THEN reset_val END,
+        (SELECT file.setting FROM $FILE_SETTINGS AS file WHERE lower(file.name) = 'search_path' AND error IS NULL ORDER BY seqno DESC LIMIT 1),
+        boot_val) FROM pg_settings WHERE name = 'search_path'),
+    'role_search_paths', (SELECT coalesce(json_object_agg(pg_get_userbyid(role_oid), value), '{}') FROM role_paths),
     'money_scale', (SELECT CASE WHEN NOT is_overridden THEN scale(0::money::numeric)
         WHEN set_config(name, value, true) IS NOT NULL THEN scale(0::money::numeric) END FROM resolved WHERE name = 'lc_monetary'),
     'has_money', EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype)
@@ -63,6 +72,7 @@ pub struct SettingsDescription {
     #[serde(skip)]
     can_read_files: bool,
     search_path: String,
+    role_search_paths: BTreeMap<String, String>,
     /// A `money` value is an integer, and `lc_monetary` has its number of fractional digits.
     money_scale: u32,
     has_money: bool,
@@ -87,6 +97,7 @@ impl SettingsDescription {
         SourceSettings {
             values: self.values.clone(),
             search_path: self.search_path.clone(),
+            role_search_paths: self.role_search_paths.clone(),
             monetary_locale: needs_locale.then(|| self.values[MONETARY_NAME].clone()),
         }
     }
@@ -116,6 +127,14 @@ impl SettingsDescription {
     /// Removes `rejected_names` from `plan`, and adds the settings that the target database lacks.
     pub fn adapt_plan(&self, plan: &mut Plan, target: &Self, rejected_names: &[String]) -> Vec<Finding> {
         let mut findings = Vec::from_iter(self.inferred_names.iter().map(|name| self.report_inferred_value(name)));
+        // The report has another warning for the value of ALTER DATABASE.
+        if self.search_path != target.search_path && !self.own_names.iter().any(|name| name == "search_path") {
+            let message = format!(
+                "search_path is {:?} in the source but {:?} in the target, and is not copied",
+                self.search_path, target.search_path
+            );
+            findings.push(Finding { is_refusal: false, message });
+        }
         for (name, value) in &self.values {
             let (is_rejected, target_value) = (rejected_names.contains(name), target.values.get(name));
             let can_copy = !is_rejected && !target.own_names.contains(name);

@@ -26,12 +26,18 @@ WHERE child.convalidated AND CASE child.contype WHEN 'c' THEN parent.conname = c
     (SELECT count(DISTINCT attname) = 1 FROM pg_attribute WHERE (attrelid, attnum) IN ((inhrelid, child.conkey[1]), (inhparent, parent.conkey[1]))) END
 UNION ALL
 -- Each table is read and written as its owner, who may have given up privileges, as on an append-only table.
-SELECT DISTINCT format('GRANT %s TO %s', privilege, relowner::regrole), format('REVOKE %s FROM %s', privilege, relowner::regrole), 0
+SELECT DISTINCT format('GRANT %s TO %s', privilege, relowner::regrole), format('REVOKE %s FROM %s; %s', privilege, relowner::regrole, column_grants), 0
 FROM pg_class, LATERAL (
-    SELECT format('%s ON TABLE %s', name, pg_class.oid::regclass) FROM unnest('{SELECT,INSERT,DELETE,TRUNCATE}'::text[]) AS name
+    -- REVOKE on a table also revokes that privilege on its columns.
+    SELECT format('%s ON TABLE %s', name, pg_class.oid::regclass), (
+        SELECT string_agg(format('GRANT %s (%I) ON %s TO %s %s;', name, attname, attrelid::regclass, relowner::regrole,
+            CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END), ' ')
+        FROM pg_attribute, aclexplode(attacl)
+        WHERE attrelid = pg_class.oid AND NOT attisdropped AND (grantor, grantee, privilege_type) = (relowner, relowner, name))
+    FROM unnest('{SELECT,INSERT,DELETE,TRUNCATE}'::text[]) AS name
     WHERE NOT has_table_privilege(relowner, pg_class.oid, name)
-    UNION ALL SELECT format('USAGE ON SCHEMA %s', relnamespace::regnamespace) WHERE NOT has_schema_privilege(relowner, relnamespace, 'USAGE')
-) AS missing (privilege)
+    UNION ALL SELECT format('USAGE ON SCHEMA %s', relnamespace::regnamespace), NULL WHERE NOT has_schema_privilege(relowner, relnamespace, 'USAGE')
+) AS missing (privilege, column_grants)
 WHERE relkind = 'r' AND relpersistence <> 't' AND pg_class.oid >= 16384;
 
 DO $$ DECLARE statement text; BEGIN

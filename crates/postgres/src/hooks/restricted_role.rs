@@ -23,6 +23,7 @@ struct NextHooks {
 }
 
 static ROLE_NAME: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
+static IGNORES_FORCED_ROW_SECURITY: GucSetting<bool> = GucSetting::<bool>::new(false);
 static NEXT_HOOKS: BackendLocal<Cell<Option<NextHooks>>> = BackendLocal::new(Cell::new(None));
 
 pub unsafe fn define_settings() {
@@ -36,6 +37,14 @@ pub unsafe fn define_settings() {
         None,
         Some(install_hooks),
         None,
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.ignore_forced_row_security",
+        c"Exempts waterline.restricted_role from FORCE ROW LEVEL SECURITY on its tables.",
+        c"`waterline migrate` needs it to write and verify every row.",
+        &IGNORES_FORCED_ROW_SECURITY,
+        GucContext::Suset,
+        GucFlags::NO_SHOW_ALL,
     );
 }
 
@@ -64,8 +73,8 @@ unsafe fn run_restricted<T>(run_step: impl FnOnce() -> T) -> T {
     let Some(role_name) = role_name else { return run_step() };
     let (mut user, mut security_context) = (Oid::INVALID, 0);
     pg_sys::GetUserIdAndSecContext(&mut user, &mut security_context);
-    // FORCE ROW LEVEL SECURITY would hide rows from the owner.
-    let flags = pg_sys::SECURITY_RESTRICTED_OPERATION | pg_sys::SECURITY_NOFORCE_RLS;
+    let exemption = if IGNORES_FORCED_ROW_SECURITY.get() { pg_sys::SECURITY_NOFORCE_RLS } else { 0 };
+    let flags = pg_sys::SECURITY_RESTRICTED_OPERATION | exemption;
     pg_sys::SetUserIdAndSecContext(pg_sys::get_role_oid(role_name.as_ptr(), false), security_context | flags as i32);
     let nesting_level = pg_sys::NewGUCNestLevel();
     let result = run_step();
