@@ -20,7 +20,10 @@ fn decode_value(encoded_value: &[u8], column: &TableColumn) -> Result<Option<Str
         !is_ambiguous || column.kind != TypeKind::Text,
         "it may be a null or a string; rename it to {NULL_NAME} for a null, or to %4EULL for the string"
     );
-    Ok((!is_ambiguous && encoded_value != NULL_NAME.as_bytes()).then(|| value.into_owned()))
+    // As for a Parquet string, a backslash starts no escape sequence.
+    let needs_encoding = column.kind == TypeKind::Bytea && !value.starts_with(r"\x");
+    let text = if needs_encoding { format!(r"\x{}", hex::encode(&*value)) } else { value.into_owned() };
+    Ok((!is_ambiguous && encoded_value != NULL_NAME.as_bytes()).then_some(text))
 }
 
 /// Returns each of `table_columns` that is not in `file_columns` and that a directory of `path` names, with its value.

@@ -19,7 +19,7 @@ WITH settings (precedence, name, value) AS (
     FROM pg_db_role_setting, unnest(setconfig) AS entry
     WHERE setrole IN (0, $OWNER::regrole) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
 SELECT coalesce(json_agg(json_build_array(name, value) ORDER BY precedence), '[]') FROM settings
-WHERE name !~ '^(role|session_authorization|lc_messages|event_triggers|exit_on_error)$|_timeout$'
+WHERE name !~ '^(role|session_authorization|lc_messages|event_triggers|exit_on_error)$|^[^.]*_timeout$'
     AND name !~ '^(waterline\.|client_|debug_|(default_)?transaction_)'
     AND name NOT IN (SELECT lower(name) FROM pg_settings WHERE context NOT IN ('user', 'superuser'))";
 
