@@ -6,6 +6,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
+use waterline_columnar::manifest::ManifestReader;
+use waterline_columnar::manifest::registry::{MemberNames, load_registry};
+use waterline_columnar::open_object_store;
 use waterline_protocol::log::{
     AcceptDataLossRisk, COPYING_LOG_MESSAGE, ChangeMembership, DrainNode, GetControlState, GetLayout, GetLogStatus,
     LogRequest, LogStatus, get_timeline,
@@ -179,6 +182,7 @@ async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
     let leader = running.iter().find_map(|(_, _, status)| status.leader.as_deref());
     ensure!(leader.is_none(), "no override is needed: {} is the leader", leader.unwrap_or_default());
     let overridden_names = select_overridden_nodes(running.iter().map(|(node, _, status)| (&node.name, *status)))?;
+    check_registered_majority(config, &running.iter().map(|(node, _, _)| &node.name).collect()).await?;
     running.retain(|(node, _, _)| overridden_names.contains(&node.name));
     // The clock covers a timeline that the running nodes' disks have lost.
     let timelines = running.iter().map(|(_, _, status)| get_timeline(status.term) + 1);
@@ -237,6 +241,29 @@ fn select_overridden_nodes<'a>(
         members.join(", ")
     );
     Ok(member_lists.into_iter().flatten().cloned().collect())
+}
+
+/// The running nodes may all have missed their replacement, so the bucket's member registry must confirm their majority.
+/// Its memberships differ by one node, so a majority of either overlaps every majority of the other.
+async fn check_registered_majority(config: &ClusterConfig, running_names: &BTreeSet<&NodeName>) -> Result<()> {
+    let store = open_object_store(&config.object_store)?;
+    let load_memberships = async {
+        let head = ManifestReader::new(store.clone()).load_latest().await?;
+        let Some(cluster) = &head.cluster else { return Ok(Vec::new()) };
+        anyhow::Ok(load_registry(&*store, cluster.id).await?.unwrap_or_default().plan.memberships)
+    };
+    let memberships = load_memberships.await.context("the override needs the log's members from the object store")?;
+    let count_running = |members: &MemberNames| members.iter().filter(|name| running_names.contains(name)).count();
+    let Some(members) = memberships.first() else { return Ok(()) };
+    ensure!(
+        memberships.iter().any(|members| 2 * count_running(members) > members.len()),
+        "only {} of the {} members that the object store records answer; start a majority of {} first, each with its own \
+         disk unless that is lost",
+        count_running(members),
+        members.len(),
+        Vec::from_iter(members.iter().cloned()).join(", ")
+    );
+    Ok(())
 }
 
 /// Waits until a metadata service has compared the bucket with `timeline`, and fails if the cluster stays fenced.
