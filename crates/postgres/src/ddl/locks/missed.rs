@@ -77,6 +77,11 @@ impl MissedLocks {
         self.cleared_count.load(SeqCst) > self.event_count.load(SeqCst)
     }
 
+    /// Returns whether the node has taken every lock of DML in storage since it started.
+    pub fn has_stored_all_locks(&self) -> bool {
+        self.cleared_count.load(SeqCst) == 0
+    }
+
     /// Makes the locks of DML local again if no transaction holds a lock that conflicts with one. The node must be registered.
     pub unsafe fn try_clear(&self) -> Result<()> {
         if self.is_cleared() {

@@ -18,9 +18,10 @@ use std::time::{Duration, Instant};
 
 use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
+use waterline_ipc::block_on;
 use waterline_types::process_name::get_node_name;
 use waterline_types::record::CatalogChange;
-use waterline_types::{ClusterId, Lsn, SequenceId};
+use waterline_types::{ClusterId, ClusterVersion, Lsn, SequenceId};
 
 use self::libpq::{Failure, PeerConnection};
 use self::nodes::Node;
@@ -48,6 +49,7 @@ const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
 /// detector does not see this wait.
 const CONNECTION_SLOT_TIMEOUT: Duration = Duration::from_secs(75);
 const CONNECTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const STORED_LOCKS_VERSION: ClusterVersion = ClusterVersion(5);
 /// libpq reports no SQLSTATE for a refused connection.
 const TOO_MANY_CLIENTS_MESSAGE: &str = "too many clients already";
 /// GRANT takes no lock that conflicts with another change of privileges, and that error has no SQLSTATE of its own.
@@ -126,6 +128,8 @@ pub enum PeerRequest {
         database: u32,
         role: u32,
     },
+    /// Fails unless the node has taken all its table locks in storage since it started. Needs cluster version 5.
+    CheckLocksAreStored,
 }
 
 const fn build_lock_request(locks: Vec<HeldLock>) -> PeerRequest {
@@ -351,10 +355,9 @@ pub unsafe fn list_locking_nodes() -> Vec<String> {
     PEERS.borrow().active.iter().flatten().map(|peer| peer.node.name.clone()).chain([nodes::get_own_name()]).collect()
 }
 
-/// Returns whether a registered node does not hold the current transaction's locks.
-pub unsafe fn has_skipped_node() -> bool {
-    let locking_nodes = list_locking_nodes();
-    PEERS.borrow().registry.iter().flat_map(|(nodes, _)| nodes).any(|node| !locking_nodes.contains(&node.name))
+/// Returns whether a registered node is not among `names`.
+pub fn has_node_outside(names: &[String]) -> bool {
+    PEERS.borrow().registry.iter().flat_map(|(nodes, _)| nodes).any(|node| !names.contains(&node.name))
 }
 
 /// Returns the change that fails the open transactions of the nodes that take no part in the current one.
@@ -516,6 +519,25 @@ pub unsafe fn add_returned_nodes(timeout: Duration) {
     let mut other_nodes = nodes::list_other_nodes().or_raise();
     other_nodes.retain(|node| !PEERS.borrow().unresponsive_nodes.contains(&node.name));
     lock_skipped_nodes(other_nodes, timeout.min(CONFLICT_TIMEOUT));
+}
+
+/// Returns the names of the registered nodes that lack the transaction's locks, but cannot have missed them, because they have
+/// started too recently to take any table lock only locally. They continue so while the transaction holds its locks in storage.
+pub unsafe fn list_nodes_with_stored_locks() -> Vec<String> {
+    let locking_nodes = list_locking_nodes();
+    let mut other_nodes = PEERS.borrow().registry.as_ref().map(|(nodes, _)| nodes.clone()).unwrap_or_default();
+    other_nodes
+        .retain(|node| !locking_nodes.contains(&node.name) && !PEERS.borrow().unresponsive_nodes.contains(&node.name));
+    if other_nodes.is_empty()
+        || store::run_separately(|storage| block_on(storage.fetch_control_state())).version < STORED_LOCKS_VERSION
+    {
+        return Vec::new();
+    }
+    let query = format!("{}; ROLLBACK", build_query(&PeerRequest::CheckLocksAreStored));
+    other_nodes
+        .retain(|node| Peer::begin(node, None).and_then(|mut peer| peer.run_query(&query, RESPONSE_TIMEOUT)).is_ok());
+    pgrx::check_for_interrupts!();
+    other_nodes.into_iter().map(|node| node.name).collect()
 }
 
 /// Includes each of `other_nodes` that lacks the transaction's locks and grants them within `timeout`.

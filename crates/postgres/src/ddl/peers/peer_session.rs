@@ -10,7 +10,7 @@ use crate::ddl::apply;
 use crate::ddl::locks::order::acquire_locks;
 use crate::ddl::locks::{APPLY_LOCK, TopOwnerScope};
 use crate::ddl::peers::PeerRequest;
-use crate::pg::error::OrRaise;
+use crate::pg::error::{OrRaise, Report};
 use crate::pg::ffi::get_varlena_bytes;
 use crate::pg::local::BackendLocal;
 use crate::session::databases;
@@ -98,6 +98,8 @@ unsafe fn serve_request(request: PeerRequest) {
         PeerRequest::CheckTerminationPrivilege { database, role } => {
             databases::check_termination_privilege(database.into(), role.into());
         }
+        PeerRequest::CheckLocksAreStored if get_state().missed_locks.has_stored_all_locks() => {}
+        PeerRequest::CheckLocksAreStored => Report::new("55000", "this compute node has local table locks").raise(),
         PeerRequest::CheckTemplateIsUnused { template } => databases::lock_unused_template(template.into()),
         PeerRequest::CheckTemporaryDependents { changes, request_index } => {
             apply::temporary_dependents::check_statement(&changes, request_index)

@@ -114,11 +114,14 @@ pub unsafe fn end_transaction() {
 }
 
 /// A writer on a node without the locks waits in storage, but with a snapshot from before the wait, so it must fail.
+/// On a node that has taken all its locks in storage it fails by itself, so the other transactions there may commit.
 #[cold]
 unsafe fn publish_locks() {
     peers::refresh_sessions();
-    add_catalog_change(peers::build_invalidation());
-    if peers::has_skipped_node() {
+    let exempt_clients = [peers::list_nodes_with_stored_locks(), peers::list_locking_nodes()].concat();
+    let has_skipped_node = peers::has_node_outside(&exempt_clients);
+    add_catalog_change(CatalogChange::InvalidateCatalogs { exempt_clients });
+    if has_skipped_node {
         // The node may have no session now. Its next one inherits this change as missed.
         add_catalog_change(CatalogChange::Touch);
     }

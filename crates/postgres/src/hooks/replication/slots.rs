@@ -79,7 +79,7 @@ unsafe fn wait_for_writers() {
     }
     barriers.iter().for_each(|barrier| barrier.acquire());
     transaction::wait_for_deferred_commits();
-    if peers::acquire_locks(&barriers) && peers::has_skipped_node() {
+    if peers::acquire_locks(&barriers) && peers::has_node_outside(&peers::list_locking_nodes()) {
         let invalidation = peers::build_invalidation();
         store::run_separately(|storage| {
             storage.add_catalog_change(invalidation);
