@@ -13,7 +13,9 @@ import pytest
 from harness import Cluster
 from harness.cluster import format_settings
 from harness.fail_points import DIRECTORY_VARIABLE, FailPoints
+from harness.lock_loss import LockLoss
 from harness.minio_server import MinioServer, start_minio
+from harness.network import create_network
 
 CORES_PER_CLUSTER = 3
 LOG_TAIL_LINE_COUNT = 10
@@ -107,6 +109,17 @@ def cluster(start_cluster) -> Cluster:
 def shared_cluster(start_shared_cluster) -> Cluster:
     """A default cluster that the module's tests share. They must use distinct table names and inject no faults."""
     return start_shared_cluster()
+
+
+@pytest.fixture(params=["recovery-off", "cut-off"])
+def lock_loss(request: pytest.FixtureRequest, start_cluster) -> Iterator[LockLoss]:
+    """With the default settings, a node loses its locks in a failover only if it cannot reach their new owner."""
+    if request.param == "recovery-off":
+        yield LockLoss(start_cluster({"settings.lock_recovery": False}), None)
+    else:
+        cluster = start_cluster()
+        with create_network(cluster) as network:
+            yield LockLoss(cluster, network)
 
 
 @pytest.fixture

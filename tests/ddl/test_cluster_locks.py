@@ -199,22 +199,23 @@ def test_locks_of_a_paused_node_are_released(cluster: Cluster):
         assert second.execute("TABLE guarded").fetchall() == [(1,)]
 
 
-def test_write_fails_after_a_failover_took_the_advisory_lock(start_cluster):
-    cluster = start_cluster({"settings.lock_recovery": False})
+def test_write_fails_after_a_failover_took_the_advisory_lock(lock_loss):
+    cluster = lock_loss.cluster
     with cluster.connect_postgres() as connection:
         connection.execute("CREATE TABLE protected (id int); SELECT pg_advisory_lock(1)")
-        cluster.restart_node(*cluster.get_node_names("pageserver"))
-        # The lock is lost only once the log has its owner's new epoch, under which another session can take it.
-        assert cluster.query("SELECT pg_try_advisory_xact_lock(1)", compute_index=1) == [(True,)]
+        with lock_loss.prevent_recovery():
+            cluster.restart_node(*cluster.get_node_names("pageserver"))
+            # The lock is lost only once the log has its owner's new epoch, under which another session can take it.
+            assert cluster.query("SELECT pg_try_advisory_xact_lock(1)", compute_index=1) == [(True,)]
         with pytest.raises(errors.SerializationFailure, match="advisory"):
             connection.execute("INSERT INTO protected VALUES (1)")
         connection.execute("SELECT pg_advisory_unlock(1), pg_advisory_lock(1); INSERT INTO protected VALUES (2)")
         assert connection.execute("TABLE protected").fetchall() == [(2,)]
 
 
-def test_commit_fails_if_a_failover_takes_the_advisory_lock_during_it(start_cluster):
+def test_commit_fails_if_a_failover_takes_the_advisory_lock_during_it(lock_loss):
     """The commit waits for an uncommitted duplicate, and meanwhile the owner of an advisory lock restarts."""
-    cluster = start_cluster({"settings.lock_recovery": False})
+    cluster = lock_loss.cluster
     with open_sessions(cluster, 0, 1) as (first, second):
         first.run_checked("CREATE TABLE protected (id int PRIMARY KEY)")
         second.run_checked("BEGIN; INSERT INTO protected VALUES (1)")
@@ -227,10 +228,13 @@ def test_commit_fails_if_a_failover_takes_the_advisory_lock_during_it(start_clus
         other_server = next(filter(is_free, page_servers))
         first.run_checked("SELECT pg_advisory_lock(key) FROM generate_series(1, 64) AS key")
         insert = first.start_blocked("INSERT INTO protected VALUES (1)")
-        cluster.restart_node(other_server)
-        wait_until(
-            lambda: second.run("SELECT bool_or(pg_try_advisory_lock(key)) FROM generate_series(1, 64) AS key") == "t"
-        )
+        with lock_loss.prevent_recovery(other_server):
+            cluster.restart_node(other_server)
+            wait_until(
+                lambda: (
+                    second.run("SELECT bool_or(pg_try_advisory_lock(key)) FROM generate_series(1, 64) AS key") == "t"
+                )
+            )
         second.run_checked("ROLLBACK")
         assert get_summary(insert) == "40001"
         assert second.run("TABLE protected") == "SELECT 0"

@@ -126,12 +126,20 @@ def delete_shipments(connection: psycopg.Connection[Row], transfer: Transfer, sh
 class ScanReader(Client):
     """Reads every total with parallel workers, index scans and nested loops."""
 
+    settings = SCAN_SETTINGS
+
     def run_operation(self) -> None:
         connection = self.get_connection()
-        connection.execute(SCAN_SETTINGS)
+        connection.execute(self.settings)
         start_time = time.monotonic()
         rows = connection.execute(FULL_SNAPSHOT_QUERY).fetchall()
         self.history.snapshots.append(create_snapshot("postgres", start_time, time.monotonic(), rows))
+
+
+class OffloadReader(ScanReader):
+    """Reads every total as if the tables were large enough to be offloaded."""
+
+    settings = "SET waterline.offload_min_rows = 0"
 
 
 class IndexBuilder(Client):

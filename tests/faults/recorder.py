@@ -14,7 +14,7 @@ import duckdb
 import psycopg
 import pyarrow.parquet
 
-from faults.batches import BatchWriter, IndexBuilder, ScanReader
+from faults.batches import BatchWriter, IndexBuilder, OffloadReader, ScanReader
 from faults.checker import FLIGHT_TIMEOUT_SECONDS, check_history
 from faults.clients import (
     FORMS,
@@ -72,6 +72,7 @@ class Recorder:
         yield SnapshotReader(*get_arguments(), engine="query-server"), 0.1
         yield IndexBuilder(*get_arguments()), 3
         yield CatalogReader(*get_arguments()), 0.3
+        yield OffloadReader(*get_arguments()), 1
 
     def run_client(self, client: Client, delay_seconds: float) -> None:
         with closing(client):

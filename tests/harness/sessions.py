@@ -14,7 +14,7 @@ from harness.polling import wait_until
 
 STATEMENT_TIMEOUT_SECONDS = 60
 # Makes the current transaction block hold its backend until it ends.
-KEEP_BACKEND = "SET LOCAL waterline.enable_detached_blocks = off"
+KEEP_BACKEND = "DECLARE backend_holder CURSOR FOR SELECT"
 
 
 class Session:

@@ -51,17 +51,16 @@ def restart_as_next_release(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -
 
 def test_upgrade_rollback_and_finalization_under_load_break_no_promise(start_cluster, monkeypatch):
     cluster = start_cluster(CLUSTER_SETTINGS, **CLUSTER_OPTIONS)
-    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
     rotation.restart_with_tls(cluster)
+    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
     with record_history(cluster) as recorder:
-        for release in (CURRENT_RELEASE, NEXT_RELEASE):
+        for release in (NEXT_RELEASE, CURRENT_RELEASE, NEXT_RELEASE):
             for name in cluster.get_node_names():
                 start_time = time.monotonic()
                 recorder.record_event(f"{name} restarts as release {release}")
                 replace_build(cluster, name, release)
-                recorder.wait_for_commits({0, 1})
+                recorder.wait_for_full_service()
                 print(f"{name}: longest pause in commits {measure_longest_pause(recorder.history, start_time):.2f} s")
-            recorder.wait_for_full_service()
             assert read_manifest_version(cluster) == 4
         assert "from 4 to 5" in cluster.run_command("upgrade finalize")
         start_time = time.monotonic()

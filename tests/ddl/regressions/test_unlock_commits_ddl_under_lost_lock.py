@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Cluster
+from harness.lock_loss import LockLoss
 from harness.sessions import open_sessions
 
 UNLOCK = "SELECT pg_advisory_unlock(0)"
@@ -12,28 +12,25 @@ STATEMENTS = [
 ]
 
 
-@pytest.fixture
-def cluster(start_cluster) -> Cluster:
-    return start_cluster({"settings.lock_recovery": False})
-
-
-def run_ddl_after_failover(cluster: Cluster, statements: list[str]) -> list[str]:
+def run_ddl_after_failover(lock_loss: LockLoss, statements: list[str]) -> list[str]:
+    cluster = lock_loss.cluster
     with open_sessions(cluster, 0, 1) as (holder, contender):
         holder.run_checked("SELECT pg_advisory_lock(0)")
-        for node_name in cluster.get_node_names("pageserver"):
-            cluster.kill_node(node_name)
-            cluster.restart_node(node_name)
-            cluster.run_command("status", "--wait", 60)
-        assert contender.run("SELECT pg_try_advisory_lock(0)") == "t"
+        with lock_loss.prevent_recovery():
+            for node_name in cluster.get_node_names("pageserver"):
+                cluster.kill_node(node_name)
+                cluster.restart_node(node_name)
+                cluster.run_command("status", "--wait", 60)
+            assert contender.run("SELECT pg_try_advisory_lock(0)") == "t"
         contender.run_checked("CREATE FUNCTION get_version() RETURNS int LANGUAGE sql AS 'SELECT 2'")
         holder.run_checked("BEGIN")
         return [holder.run(statement) for statement in statements]
 
 
 @pytest.mark.parametrize("statement", STATEMENTS, ids=["table", "function"])
-def test_unlock_before_commit(cluster: Cluster, statement: str) -> None:
-    assert "40001" in run_ddl_after_failover(cluster, [statement, UNLOCK, "COMMIT"])
+def test_unlock_before_commit(lock_loss: LockLoss, statement: str) -> None:
+    assert "40001" in run_ddl_after_failover(lock_loss, [statement, UNLOCK, "COMMIT"])
 
 
-def test_unlock_after_commit_control(cluster: Cluster) -> None:
-    assert "40001" in run_ddl_after_failover(cluster, [*STATEMENTS, "COMMIT", UNLOCK])
+def test_unlock_after_commit_control(lock_loss: LockLoss) -> None:
+    assert "40001" in run_ddl_after_failover(lock_loss, [*STATEMENTS, "COMMIT", UNLOCK])

@@ -7,7 +7,6 @@ import psycopg
 import pytest
 
 from harness import wait_until
-from harness.offload import disable_offload
 
 OUTAGE = {"rules": [{"action": "fail"}]}
 
@@ -36,9 +35,10 @@ def test_hot_table_is_readable_in_an_outage_control(cluster):
     check_hot_rows(cluster, 90_000)
 
 
-def test_scan_continues_when_the_outage_starts(cluster):
+@pytest.mark.parametrize("enable_offload", ["on", "off"])
+def test_scan_continues_when_the_outage_starts(cluster, enable_offload):
     row_count = 400_000
-    disable_offload(cluster)
+    cluster.query(f"ALTER ROLE ALL SET waterline.enable_offload = {enable_offload}")
     cluster.query("CREATE TABLE orders (id integer PRIMARY KEY, note text)")
     # Its 100 MB do not compress, and exceed what a scan reads ahead.
     note = " || ".join(f"sha512((4 * id + {offset})::text::bytea)" for offset in range(4))
@@ -47,7 +47,8 @@ def test_scan_continues_when_the_outage_starts(cluster):
     cluster.query("DELETE FROM orders WHERE id % 1000 = 0; ANALYZE orders")
 
     def has_scanned_column_files():
-        cluster.query("SELECT count(*) FROM orders", compute_index=1)
+        with cluster.connect_postgres(1, options="-c waterline.enable_offload=off") as connection:
+            connection.execute("SELECT count(*) FROM orders")
         return cluster.get_metrics("compute-1").get('waterline_client_fast_paths_total{path="column_scan"}')
 
     wait_until(has_scanned_column_files)
@@ -59,6 +60,7 @@ def test_scan_continues_when_the_outage_starts(cluster):
         cluster.set_object_store_faults(OUTAGE)
         holder.execute("SELECT pg_advisory_unlock(1)")
         rows = result.result()
+    assert cluster.query("SELECT count(*) FROM orders", compute_index=1) == [(len(rows),)]
     assert sorted(row[0] for row in rows) == [key for key in range(1, row_count) if key % 1000]
 
 

@@ -10,7 +10,8 @@ from harness.sessions import get_summary, open_sessions
 from harness.stock_postgres import run_stock_postgres
 
 SCHEMA = """
-DROP TABLE IF EXISTS carts, items;
+DROP TABLE IF EXISTS carts, items, probes;
+CREATE TABLE probes ();
 CREATE TABLE carts (id int PRIMARY KEY, version int);
 CREATE TABLE items (id int PRIMARY KEY, state text);
 INSERT INTO carts VALUES (1, 0);
@@ -24,26 +25,38 @@ END $$
 """
 CLIENT_COUNT = 6
 DURATION_SECONDS = 10
+DEADLOCK_TIMEOUT_SECONDS = 1
+# A call that is slow only because the disk or the machine is slow overlaps fewer commits of an unrelated client.
+MIN_PROBE_COUNT = 100
 
 
 def count_errors(url: str, options: str = "") -> Counter[str | None]:
-    """Returns the number of calls that failed with each SQLSTATE."""
+    """Returns the number of calls that failed with each SQLSTATE, or that a deadlock "blocked"."""
     with psycopg.connect(url) as connection:
         connection.execute(SCHEMA)
     deadline = time.monotonic() + DURATION_SECONDS
+    probe_count = 0
 
     def run_client(index: int) -> Counter[str | None]:
         errors: Counter[str | None] = Counter()
-        with psycopg.connect(url, autocommit=True, options=f"-c statement_timeout=1s {options}") as connection:
-            while time.monotonic() < deadline:
+        with psycopg.connect(url, autocommit=True, options=f"-c statement_timeout=60s {options}") as connection:
+            while (start_time := time.monotonic()) < deadline:
+                first_probe_count = probe_count
                 try:
                     connection.execute("SELECT select_item(%s)", [1 + index % 2])
                 except psycopg.Error as error:
                     errors[error.sqlstate] += 1
+                is_slow = time.monotonic() - start_time >= DEADLOCK_TIMEOUT_SECONDS
+                if is_slow and probe_count - first_probe_count >= MIN_PROBE_COUNT:
+                    errors["blocked"] += 1
         return errors
 
-    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
-        return sum(executor.map(run_client, range(CLIENT_COUNT)), Counter())
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor, psycopg.connect(url, autocommit=True) as probe:
+        futures = [executor.submit(run_client, index) for index in range(CLIENT_COUNT)]
+        while not all(future.done() for future in futures):
+            probe.execute("INSERT INTO probes DEFAULT VALUES")
+            probe_count += 1
+        return sum((future.result() for future in futures), Counter())
 
 
 def test_calls_do_not_deadlock(shared_cluster):

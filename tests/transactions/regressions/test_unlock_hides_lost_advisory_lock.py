@@ -2,22 +2,24 @@
 
 import psycopg
 
-from harness import Cluster
+from harness.lock_loss import LockLoss
 
 LOCK_KEY = 0
 
 
-def check_refunds_after_failover(cluster: Cluster, ending: list[str]) -> None:
+def check_refunds_after_failover(lock_loss: LockLoss, ending: list[str]) -> None:
+    cluster = lock_loss.cluster
     cluster.query("CREATE TABLE refunds (amount int)")
     with cluster.connect_postgres(0) as holder, cluster.connect_postgres(1) as contender:
         holder.execute(f"BEGIN; SELECT pg_advisory_lock({LOCK_KEY})")
         assert holder.execute("SELECT * FROM refunds").fetchall() == []
-        for node_name in cluster.get_node_names("pageserver"):
-            cluster.kill_node(node_name)
-            cluster.restart_node(node_name)
-            cluster.run_command("status", "--wait", 60)
+        with lock_loss.prevent_recovery():
+            for node_name in cluster.get_node_names("pageserver"):
+                cluster.kill_node(node_name)
+                cluster.restart_node(node_name)
+                cluster.run_command("status", "--wait", 60)
 
-        assert contender.execute(f"SELECT pg_try_advisory_lock({LOCK_KEY})").fetchall() == [(True,)]
+            assert contender.execute(f"SELECT pg_try_advisory_lock({LOCK_KEY})").fetchall() == [(True,)]
         contender.execute("INSERT INTO refunds SELECT 100 WHERE NOT EXISTS (SELECT FROM refunds)")
         contender.execute(f"SELECT pg_advisory_unlock({LOCK_KEY})")
 
@@ -29,15 +31,9 @@ def check_refunds_after_failover(cluster: Cluster, ending: list[str]) -> None:
     assert cluster.query("SELECT sum(amount) FROM refunds") == [(100,)]
 
 
-def test_lost_lock_fails_write_with_unlock_before_commit(start_cluster):
-    check_refunds_after_failover(
-        start_cluster({"settings.lock_recovery": False}, computes=2),
-        [f"SELECT pg_advisory_unlock({LOCK_KEY})", "COMMIT"],
-    )
+def test_lost_lock_fails_write_with_unlock_before_commit(lock_loss):
+    check_refunds_after_failover(lock_loss, [f"SELECT pg_advisory_unlock({LOCK_KEY})", "COMMIT"])
 
 
-def test_lost_lock_fails_write_with_unlock_after_commit_control(start_cluster):
-    check_refunds_after_failover(
-        start_cluster({"settings.lock_recovery": False}, computes=2),
-        ["COMMIT", f"SELECT pg_advisory_unlock({LOCK_KEY})"],
-    )
+def test_lost_lock_fails_write_with_unlock_after_commit_control(lock_loss):
+    check_refunds_after_failover(lock_loss, ["COMMIT", f"SELECT pg_advisory_unlock({LOCK_KEY})"])
