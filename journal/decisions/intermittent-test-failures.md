@@ -21,3 +21,12 @@ Each failed once at a load average of 150, and neither failure was reproduced.
 |---|---|---|
 | `test_the_override_restores_service_without_the_dead_node` | The status offered the override, and the command then refused it with "log-2 is the leader". Presumably a member still reported the former leader. | It repeats the command after that error alone. |
 | `test_second_node_fails_before_it_changes_a_file` | The compute node refused a session, because it had not yet reached the restarted page server. | It waits for a session. |
+
+## Two failures in one period of a slow machine
+
+Both failed in one full run, within the same 10 s, while the stress test's probe recorded eight stalls of the disk or the scheduler.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_order_workload_keeps_the_promises_and_planted_violations_are_found` | By the code, the product: a SET that timed out in the gateway's queue, followed by another SET, ended the session | None to the test |
+| `test_increment_as_mutex_deadlocks.py` | It took every call of over 1 s for a deadlock | A call of over 1 s fails the test only if an unrelated client committed 100 times meanwhile |

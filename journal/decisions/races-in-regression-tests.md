@@ -11,6 +11,6 @@ A model read every test in `tests/regressions` for races that can fail a correct
 | `cancel_lost_in_gateway` | Independent timers, 80 ms apart, ordered the statement, the cancel request and the end of the stall. | Each timer also waits for the previous step. |
 | Those that use one reply of `status`, or expect a flush after a sleep | The reply can lack the leader, the watermark or a problem, and the flush can be late. | They wait for it. |
 
-These keep a margin of about a second or less, because it is their fault's timing or what detects their bug: `increment_as_mutex_deadlocks`,
+These keep a margin of about a second or less, because it is their fault's timing or what detects their bug:
 `hot_row_writers_starve_ddl`, `overlapping_transactions_starve_ddl`, `rerun_restarts_statement_timeout`, `statement_timeout_counts_earlier_time`,
 `retried_lock_skips_targets` and `overlapping_copy_breaks_restore`.

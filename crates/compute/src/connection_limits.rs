@@ -20,7 +20,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Selects the `SessionKey` of each client that a limit may count.
 const SESSIONS_QUERY: &str = "
     SELECT coalesce(json_agg(json_build_array(usesysid::int8, datid::int8, (extract(epoch FROM backend_start) * 1e6)::int8)), '[]')
-    FROM pg_stat_activity WHERE backend_type IN ('client backend', 'walsender') AND usename IS DISTINCT FROM current_user
+    FROM pg_stat_activity WHERE backend_type = 'client backend' AND usename IS DISTINCT FROM current_user
         AND (usesysid IN (SELECT oid FROM pg_roles WHERE rolconnlimit >= 0)
             OR datid IN (SELECT oid FROM pg_database WHERE datconnlimit >= 0))
         AND usesysid IS NOT NULL AND datid IS NOT NULL";

@@ -18,7 +18,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 use time::{Duration, OffsetDateTime};
 use waterline_protocol::ClusterConfig;
-use waterline_protocol::config::{TlsConfig, split_address};
+use waterline_protocol::config::{NodeConfig, TlsConfig, split_address};
 use x509_parser::prelude::{X509Certificate, X509Error, parse_x509_certificate};
 
 use crate::config_file::write_private_file;
@@ -40,6 +40,11 @@ impl NodeCertificate {
     pub fn is_valid_for(&self, host: &str) -> bool {
         let (certificate, name) = (ParsedCertificate::try_from(&self.0).ok(), ServerName::try_from(host).ok());
         certificate.zip(name).is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
+    }
+
+    /// Returns the hosts of `node` for which this certificate is valid.
+    pub fn list_named_hosts(&self, node: &NodeConfig) -> Vec<String> {
+        iter_hosts(node).filter(|host| self.is_valid_for(host)).collect()
     }
 }
 
@@ -98,10 +103,12 @@ fn read_pem(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+fn iter_hosts(node: &NodeConfig) -> impl Iterator<Item = String> {
+    node.list_addresses().filter_map(|(_, address)| Some(split_address(address)?.0.to_owned()))
+}
+
 pub fn list_hosts(config: &ClusterConfig) -> Vec<String> {
-    let addresses = config.nodes.iter().flat_map(|node| node.list_addresses());
-    let hosts: BTreeSet<_> = addresses.filter_map(|(_, address)| Some(split_address(address)?.0.to_owned())).collect();
-    Vec::from_iter(hosts)
+    Vec::from_iter(config.nodes.iter().flat_map(iter_hosts).collect::<BTreeSet<_>>())
 }
 
 pub fn write_certificates(config: &ClusterConfig) -> Result<()> {

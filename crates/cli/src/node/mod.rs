@@ -17,6 +17,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use waterline_protocol::{NodeContext, Role};
 
 pub use self::logging::LogOptions;
+use crate::deploy::certificates::NodeCertificate;
 use crate::private_directory::create_private_directory;
 use crate::target::Target;
 
@@ -34,8 +35,12 @@ pub struct NodeArguments {
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
-    let config = Arc::new(arguments.target.load_config()?);
+    let mut config = arguments.target.load_config()?;
     let node = config.require_node(&arguments.name)?.clone();
+    if let Some(tls) = &mut config.tls {
+        tls.required_hosts = NodeCertificate::load(&tls.certificate)?.list_named_hosts(&node);
+    }
+    let config = Arc::new(config);
     arguments.log_options.initialize_logging(&node.name);
     if arguments.exit_with_parent {
         rustix::process::set_parent_process_death_signal(Some(Signal::INT))?;

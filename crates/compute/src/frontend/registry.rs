@@ -94,7 +94,8 @@ impl Registry {
         let mut state = self.state.lock();
         state.check_is_open(&startup.user)?;
         if !startup.is_peer() {
-            if let Some(message) = state.find_exceeded_limit(self.max_session_count, role, database, settings) {
+            if let Some(message) = state.find_exceeded_limit(self.max_session_count, &startup, role, database, settings)
+            {
                 return Err(ErrorResponse::fatal("53300", message));
             }
             state.adjust_counts(&startup, 1);
@@ -115,8 +116,11 @@ impl Registry {
         role: &Role,
         database: &Database,
     ) -> Result<(), ErrorResponse> {
+        if !session.startup.has_connection_limit() {
+            return Ok(());
+        }
         let list_local_sessions = || {
-            let clients = self.list_sessions().into_iter().filter(|session| !session.startup.is_peer());
+            let clients = self.list_sessions().into_iter().filter(|session| session.startup.has_connection_limit());
             clients.map(|client| (client.startup.role_oid, client.startup.database_oid, client.start_time)).collect()
         };
         let limits = self.connection_limits.get().expect("PostgreSQL loaded its catalog through the gateway");
@@ -222,12 +226,13 @@ impl State {
     fn find_exceeded_limit(
         &self,
         max_session_count: usize,
+        startup: &Startup,
         role: &Role,
         database: &Database,
         settings: &LoginSettings,
     ) -> Option<String> {
         let is_reached = |limit: Option<usize>, count: Option<&usize>| {
-            limit.is_some_and(|limit| count.copied().unwrap_or(0) >= limit)
+            startup.has_connection_limit() && limit.is_some_and(|limit| count.copied().unwrap_or(0) >= limit)
         };
         let free_count = max_session_count - self.client_count;
         let reserved_count = settings.superuser_reserved_connections + settings.reserved_connections;
@@ -252,6 +257,9 @@ impl State {
     fn adjust_counts(&mut self, startup: &Startup, change: isize) {
         self.client_count = self.client_count.strict_add_signed(change);
         metrics::gauge!("waterline_compute_sessions").set(self.client_count as f64);
+        if !startup.has_connection_limit() {
+            return;
+        }
         for (counts, oid) in
             [(&mut self.counts_by_role, startup.role_oid), (&mut self.counts_by_database, startup.database_oid)]
         {

@@ -37,6 +37,11 @@ impl Startup {
         self.user == PEER_ROLE
     }
 
+    /// Returns whether the CONNECTION LIMIT of the role and the database counts and refuses this session.
+    pub fn has_connection_limit(&self) -> bool {
+        !self.is_peer() && !self.is_replication
+    }
+
     pub fn get_parameter(&self, name: &str) -> Option<&Bytes> {
         self.parameters.iter().rfind(|parameter| parameter.0 == name).map(|(_, value)| value)
     }

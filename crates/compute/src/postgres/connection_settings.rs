@@ -77,6 +77,8 @@ impl ConnectionSettings {
             certificate: get_value("ssl_cert_file").map_or(files.certificate, Into::into),
             private_key: get_value("ssl_key_file").map_or(files.private_key, Into::into),
             ca_certificate: files.ca_certificate,
+            // Clients may know the node's own certificate by other names.
+            required_hosts: if get_value("ssl_cert_file").is_some() { Vec::new() } else { files.required_hosts },
         });
         let address = context.node.get_listen_address();
         Ok(Self {

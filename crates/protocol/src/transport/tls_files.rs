@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 
-use tokio_rustls::rustls::client::verify_server_cert_signed_by_trust_anchor;
+use tokio_rustls::rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::{TlsAcceptor, TlsConnector, rustls};
 use waterline_types::{Error, Result, error};
@@ -51,7 +51,7 @@ fn load_authorities(config: &TlsConfig) -> Result<rustls::RootCertStore> {
     Ok(roots)
 }
 
-/// Checks the chain and the validity period of `config.certificate`, as a client does.
+/// Checks the chain, the validity period and the names of `config.certificate`, as a client does.
 pub fn verify_certificate(config: &TlsConfig) -> Result<()> {
     let (chain, roots) = (load_certificates(&config.certificate)?, load_authorities(config)?);
     let (path, ca_path) = (config.certificate.display(), config.ca_certificate.display());
@@ -60,7 +60,9 @@ pub fn verify_certificate(config: &TlsConfig) -> Result<()> {
     let algorithms = rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms.all;
     ParsedCertificate::try_from(first)
         .and_then(|first| {
-            verify_server_cert_signed_by_trust_anchor(&first, &roots, intermediates, UnixTime::now(), algorithms)
+            verify_server_cert_signed_by_trust_anchor(&first, &roots, intermediates, UnixTime::now(), algorithms)?;
+            let mut names = config.required_hosts.iter().filter_map(|host| ServerName::try_from(host.as_str()).ok());
+            names.try_for_each(|name| verify_server_name(&first, &name))
         })
         .map_err(|cause| error!(InvalidInput, "a client that trusts {ca_path} rejects {path}: {cause}"))
 }

@@ -1,7 +1,8 @@
-//! Finds the analyses whose literals must be read again for each statement.
+//! Finds the analyses and plans whose literals must be read again for each statement.
 //!
 //! Parse analysis runs a literal's input function. That of an array, row or range checks the constraints of the domains in it,
-//! which may read anything, and that of `timetz` takes its offset from the current date.
+//! which may read anything, and that of `timetz` takes its offset from the current date. The planner analyzes the body of a function
+//! that it inlines.
 
 use std::cell::Cell;
 
@@ -11,17 +12,28 @@ use super::unprepared::{is_shallow, visit_nodes};
 use crate::pg::input_functions::has_unstable_input;
 use crate::pg::local::BackendLocal;
 
-/// Until such an input function has run in this backend, no analysis needs a search.
-static HAS_RUN_UNSTABLE_INPUT: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The calls of such input functions in this backend. Until the first, no analysis needs a search.
+static UNSTABLE_INPUT_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 
 pub fn record_unstable_input(_call: FunctionCallInfo) {
-    HAS_RUN_UNSTABLE_INPUT.set(true);
+    UNSTABLE_INPUT_COUNT.set(UNSTABLE_INPUT_COUNT.get() + 1);
+}
+
+/// Calls `build_plan`, and keeps its plan from later statements and other sessions if it has read such a literal.
+pub fn observe_planning<T>(build_plan: impl FnOnce() -> T) -> T {
+    let previous_count = UNSTABLE_INPUT_COUNT.get();
+    let plan = build_plan();
+    if UNSTABLE_INPUT_COUNT.get() != previous_count {
+        super::plan_cache::mark_private();
+    }
+    plan
 }
 
 /// Must run after each analysis. Returns whether `query` may have such a literal.
 pub unsafe fn has_unstable_literal(query: *mut Query) -> bool {
-    if !HAS_RUN_UNSTABLE_INPUT.get() || !is_shallow(query.cast()) {
-        return HAS_RUN_UNSTABLE_INPUT.get();
+    let has_run_input = UNSTABLE_INPUT_COUNT.get() > 0;
+    if !has_run_input || !is_shallow(query.cast()) {
+        return has_run_input;
     }
     let mut type_oids = Vec::new();
     visit_nodes(query.cast(), &mut |node| {

@@ -37,8 +37,11 @@ struct Analysis {
 pub unsafe fn is_foldable(expression: *mut Node) -> bool {
     use NodeTag::{T_CaseWhen, T_CoerceToDomain, T_CollateExpr, T_Const, T_List, T_NamedArgExpr, T_Param};
     if let Some(coercion) = pgrx::is_a(expression, NodeTag::T_ArrayCoerceExpr).then_some(expression) {
-        return is_foldable((*coercion.cast::<pg_sys::ArrayCoerceExpr>()).arg.cast())
-            && !pg_sys::contain_mutable_functions(coercion);
+        let pg_sys::ArrayCoerceExpr { arg, elemexpr, .. } = *coercion.cast();
+        // The planner leaves the constraints of the elements' domain to the executor.
+        let mut has_domain = false;
+        visit_nodes(elemexpr.cast(), &mut |node| has_domain |= (*node).type_ == T_CoerceToDomain);
+        return !has_domain && is_foldable(arg.cast()) && !pg_sys::contain_mutable_functions(coercion);
     }
     let mut is_constant = !expression.is_null() && !matches!((*expression).type_, T_CaseWhen | T_List | T_NamedArgExpr);
     visit_nodes(expression, &mut |node| {

@@ -237,7 +237,7 @@ unsafe extern "C-unwind" fn plan_substitute(
 ) -> *mut pg_sys::PlannedStmt {
     let next_hook = NEXT_PLANNER_HOOK.get().expect("the extension has a planner hook");
     let Some(substitute) = take_due_substitute() else {
-        return call_guarded!(next_hook(query, text, options, parameters));
+        return super::literal_inputs::observe_planning(|| call_guarded!(next_hook(query, text, options, parameters)));
     };
     if !substitute.is_generic {
         let query =
