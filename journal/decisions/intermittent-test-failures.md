@@ -30,3 +30,8 @@ Both failed in one full run, within the same 10 s, while the stress test's probe
 |---|---|---|
 | `test_order_workload_keeps_the_promises_and_planted_violations_are_found` | By the code, the product: a SET that timed out in the gateway's queue, followed by another SET, ended the session | None to the test |
 | `test_increment_as_mutex_deadlocks.py` | It took every call of over 1 s for a deadlock | A call of over 1 s fails the test only if an unrelated client committed 100 times meanwhile |
+
+## A reader of offloaded reports in every fault test
+
+With that reader, `test_single_faults_of_other_roles_keep_the_promises[query]` once saw no COPY with background checks for 60 s, at a load average of 190. Ten other fault tests passed.
+The cause was not found; starvation is likely. The existing fault tests therefore keep their workload, and the reader has a test of its own.

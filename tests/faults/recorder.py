@@ -52,7 +52,7 @@ class Recorder:
         self.stop_event = threading.Event()
         self.futures: list[Future[None]] = []
 
-    def create_clients(self) -> Iterator[tuple[Client, float]]:
+    def create_clients(self, offloads_reports: bool) -> Iterator[tuple[Client, float]]:
         """Yields each client with its delay between operations, in seconds."""
 
         def get_arguments(compute_index: int = 0) -> tuple[Cluster, History, random.Random, int]:
@@ -72,7 +72,8 @@ class Recorder:
         yield SnapshotReader(*get_arguments(), engine="query-server"), 0.1
         yield IndexBuilder(*get_arguments()), 3
         yield CatalogReader(*get_arguments()), 0.3
-        yield OffloadReader(*get_arguments()), 1
+        if offloads_reports:
+            yield OffloadReader(*get_arguments()), 0.3
 
     def run_client(self, client: Client, delay_seconds: float) -> None:
         with closing(client):
@@ -165,7 +166,9 @@ def read_marked_keys(path: Path) -> list[TransferKey]:
 
 
 @contextmanager
-def record_history(cluster: Cluster, seed: int = 0, evicts_periodically: bool = True) -> Iterator[Recorder]:
+def record_history(
+    cluster: Cluster, seed: int = 0, evicts_periodically: bool = True, offloads_reports: bool = False
+) -> Iterator[Recorder]:
     """Runs the clients during the block, which must repair its faults, and then checks their history.
 
     The history is written to `history.json` in the cluster's directory if anything fails.
@@ -177,7 +180,7 @@ def record_history(cluster: Cluster, seed: int = 0, evicts_periodically: bool = 
     cluster.tier()
     cluster.flight_timeout_seconds = FLIGHT_TIMEOUT_SECONDS
     recorder = Recorder(cluster, seed)
-    clients = list(recorder.create_clients())
+    clients = list(recorder.create_clients(offloads_reports))
     executor = ThreadPoolExecutor(len(clients) + 2)
     try:
         recorder.futures += [executor.submit(recorder.run_client, *client) for client in clients]

@@ -2,8 +2,12 @@
 
 import pytest
 
-from faults.injector import DISK_LOSSES, KINDS, PARTITIONS, Schedule
+from faults.injector import DISK_LOSSES, KINDS, PARTITIONS, Injector, Schedule
+from faults.recorder import record_history
 from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, run_schedule, summarize_history
+from harness import wait_until
+from harness.network import create_network
+from harness.offload import count_offloads
 
 KIND_GROUPS = {"process": ["kill", "pause"], "network": list(PARTITIONS), "disk": DISK_LOSSES}
 
@@ -50,3 +54,14 @@ def test_single_faults_of_other_roles_keep_the_promises(start_cluster, is_full_s
 def test_combined_faults_keep_the_promises(start_cluster, is_full_size, log_node_count):
     schedule = Schedule(seed=log_node_count, roles=[], combination_count=100 if is_full_size else 4)
     run_and_check(start_cluster, log_node_count, schedule)
+
+
+def test_offloaded_reports_keep_the_promises(start_cluster):
+    cluster = start_cluster(CLUSTER_SETTINGS, **CLUSTER_OPTIONS)
+    schedule = Schedule(seed=6, roles=["query", "pageserver"], kinds=["kill", "pause"])
+    with create_network(cluster) as network, record_history(cluster, schedule.seed, offloads_reports=True) as recorder:
+        injector = Injector(cluster, recorder, network, schedule.seed)
+        for faults in injector.generate_rounds(schedule):
+            old_count = count_offloads(cluster)
+            wait_until(lambda old_count=old_count: count_offloads(cluster) > old_count, "an offloaded report")
+            injector.run_round(faults)
