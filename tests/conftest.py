@@ -35,6 +35,8 @@ def pytest_xdist_auto_num_workers() -> int:
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    # The rolling upgrade takes minutes, which would extend a parallel run if it began last.
+    items.sort(key=lambda item: item.path.name != "test_rolling_upgrade.py")
     if config.getoption("--full-size"):
         for item in items:
             item.add_marker(pytest.mark.timeout(4 * 3600), append=False)
