@@ -6,15 +6,24 @@ use serde::{Deserialize, Serialize};
 
 /// Bounds the sum of the texts' lengths.
 pub const MAX_TEXT_BYTES: usize = 16 * 1024 * 1024;
+/// The nesting level of a transaction that is no subtransaction.
+pub const TOP_NESTING_LEVEL: i32 = 1;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Entry {
+    /// Orders the entries by their last refusal.
+    sequence_number: u64,
+    /// Whether ROLLBACK would undo the statement.
+    is_in_block: bool,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RefusedStatements {
-    /// For each text that the client has yet to repeat, whether ROLLBACK would undo it. `None` stands for any unknown statement.
-    texts: BTreeMap<Option<String>, bool>,
-    /// Those that the client has repeated in the current batch.
-    repeated_texts: Vec<String>,
-    /// The entries of `texts` that a SET of the current batch has replaced.
-    replaced_entries: Vec<(Option<String>, bool)>,
+    /// The texts that the client has yet to repeat. `None` stands for any unknown statement.
+    texts: BTreeMap<Option<String>, Entry>,
+    /// The texts that the open transaction has repeated or replaced, each with the nesting level whose abort restores it.
+    replaced_texts: BTreeMap<Option<String>, (Entry, i32)>,
+    refusal_count: u64,
     byte_count: usize,
 }
 
@@ -54,11 +63,15 @@ fn build_parameter_text(name: &str) -> Option<String> {
 
 impl RefusedStatements {
     pub const EMPTY: Self =
-        Self { texts: BTreeMap::new(), repeated_texts: Vec::new(), replaced_entries: Vec::new(), byte_count: 0 };
+        Self { texts: BTreeMap::new(), replaced_texts: BTreeMap::new(), refusal_count: 0, byte_count: 0 };
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.texts.is_empty()
+        self.texts.is_empty() && self.replaced_texts.is_empty()
+    }
+
+    pub fn has_pending_texts(&self) -> bool {
+        !self.texts.is_empty()
     }
 
     /// `text` is `None` if it is unknown.
@@ -77,48 +90,79 @@ impl RefusedStatements {
             text = text.filter(|text| self.byte_count + text.len() <= MAX_TEXT_BYTES);
             self.byte_count += text.as_ref().map_or(0, String::len);
         }
-        *self.texts.entry(text).or_insert(is_in_block) &= is_in_block;
+        self.refusal_count += 1;
+        self.merge_entry(text, Entry { sequence_number: self.refusal_count, is_in_block });
     }
 
-    /// Returns whether `text` repeats a refused statement, which then no longer counts.
-    pub fn accept_repetition(&mut self, text: &[u8]) -> bool {
-        let text = extract_ascii(text);
-        if self.texts.remove(&Some(text.clone())).is_none() {
-            return self.repeated_texts.contains(&text);
-        }
-        self.byte_count = self.byte_count.saturating_sub(text.len());
-        self.repeated_texts.push(text);
-        true
+    fn merge_entry(&mut self, text: Option<String>, new_entry: Entry) {
+        let entry = self.texts.entry(text).or_insert(new_entry);
+        entry.sequence_number = entry.sequence_number.max(new_entry.sequence_number);
+        entry.is_in_block &= new_entry.is_in_block;
+    }
+
+    fn update_byte_count(&mut self) {
+        self.byte_count = self.texts.keys().chain(self.replaced_texts.keys()).flatten().map(String::len).sum();
+    }
+
+    /// Returns the sequence number of `text`, if it is pending or already replaced.
+    fn replace_text(&mut self, text: Option<String>, nesting_level: i32) -> Option<u64> {
+        let Some(entry) = self.texts.remove(&text) else {
+            return self.replaced_texts.get(&text).map(|(entry, _)| entry.sequence_number);
+        };
+        // The text may have been refused again after an earlier replacement.
+        let is_in_block = entry.is_in_block && self.replaced_texts.get(&text).is_none_or(|(old, _)| old.is_in_block);
+        self.replaced_texts.insert(text, (Entry { is_in_block, ..entry }, nesting_level));
+        Some(entry.sequence_number)
+    }
+
+    /// If `text` repeats a refused statement, returns the sequence number of that, which no longer counts unless `nesting_level` aborts.
+    pub fn accept_repetition(&mut self, text: &[u8], nesting_level: i32) -> Option<u64> {
+        self.replace_text(Some(extract_ascii(text)), nesting_level)
     }
 
     /// Must run before a statement that sets or resets the parameter `name` for the session, which replaces any refused value.
-    pub fn accept_parameter(&mut self, name: &str) {
-        self.replaced_entries.extend(self.texts.remove_entry(&build_parameter_text(&name.to_ascii_lowercase())));
+    pub fn accept_parameter(&mut self, name: &str, nesting_level: i32) {
+        self.replace_text(build_parameter_text(&name.to_ascii_lowercase()), nesting_level);
     }
 
     /// Like `accept_parameter`, for DISCARD ALL.
-    pub fn accept_all_parameters(&mut self) {
-        self.replaced_entries.extend(std::mem::take(&mut self.texts));
+    pub fn accept_all_parameters(&mut self, nesting_level: i32) {
+        let texts = std::mem::take(&mut self.texts).into_iter();
+        self.replaced_texts.extend(texts.map(|(text, entry)| (text, (entry, nesting_level))));
     }
 
-    /// Must run after each error, which undoes the batch's changes of parameters.
-    pub fn restore_parameters(&mut self) {
-        self.texts.extend(self.replaced_entries.drain(..));
-    }
-
-    /// Must run at each ReadyForQuery.
-    pub fn end_batch(&mut self) {
-        self.replaced_entries.clear();
-        self.repeated_texts.clear();
+    /// Must run when the transaction or subtransaction at `nesting_level` commits or aborts.
+    pub fn end_transaction(&mut self, nesting_level: i32, is_committed: bool) {
+        if self.replaced_texts.is_empty() {
+            return;
+        }
+        for (text, (entry, level)) in std::mem::take(&mut self.replaced_texts) {
+            if level >= nesting_level && !is_committed {
+                self.merge_entry(text, entry);
+            } else if nesting_level > TOP_NESTING_LEVEL {
+                self.replaced_texts.insert(text, (entry, level.min(nesting_level - 1)));
+            }
+        }
+        self.update_byte_count();
     }
 
     /// `is_commit` is what the client has requested, even if the block has failed.
     pub fn end_block(&mut self, is_commit: bool) {
-        self.texts.retain(|_, is_in_block| !std::mem::take(is_in_block) || is_commit);
-        self.byte_count = self.iter_texts().flatten().map(str::len).sum();
+        let should_keep = |entry: &mut Entry| !std::mem::take(&mut entry.is_in_block) || is_commit;
+        self.texts.retain(|_, entry| should_keep(entry));
+        self.replaced_texts.retain(|_, (entry, _)| should_keep(entry));
+        self.update_byte_count();
     }
 
-    pub fn iter_texts(&self) -> impl Iterator<Item = Option<&str>> {
-        self.texts.keys().map(Option::as_deref)
+    /// Returns the pending texts whose sequence numbers are below `end_number`.
+    pub fn list_texts_before(&self, end_number: u64) -> Vec<Option<String>> {
+        let entries = self.texts.iter().filter(|(_, entry)| entry.sequence_number < end_number);
+        entries.map(|(text, _)| text.clone()).collect()
+    }
+
+    /// Removes the texts that `list_texts_before` returns.
+    pub fn remove_texts_before(&mut self, end_number: u64) {
+        self.texts.retain(|_, entry| entry.sequence_number >= end_number);
+        self.update_byte_count();
     }
 }

@@ -128,7 +128,6 @@ unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *c
         READY_FOR_QUERY => {
             crate::transaction::temporary_tables::update_disk_usage();
             super::interrupts::clear_shortened_timeout();
-            refusal::end_batch();
             refusal::end_refusal_at_pause();
         }
         _ => {}

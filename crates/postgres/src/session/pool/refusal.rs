@@ -3,16 +3,17 @@
 //! **Invariant.** From such an error to the batch's completion, only transaction statements run. The completion tells the gateway,
 //! which refuses the rest of the pipeline. A dedicated backend refuses that itself, until its input pauses.
 //!
-//! A client can send more at any later time without having read the error. So a statement other than SET that repeats no refused one
-//! ends the session, if any refused one may have changed the role or a setting that the client has not set since.
+//! A client can send more at any later time without having read the error. So a statement other than SET ends the session, if
+//! another refused one may have changed the role or a setting that the client has not set since. An abort undoes such a replacement.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::CStr;
+use std::ffi::{CStr, c_void};
 use std::time::Instant;
 
+use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag};
 use waterline_ipc::dispatch::{INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT};
-use waterline_ipc::refused_statements::RefusedStatements;
+use waterline_ipc::refused_statements::{RefusedStatements, TOP_NESTING_LEVEL};
 
 use super::output::find_field;
 use super::{interrupts, protocol, setting_changes};
@@ -31,9 +32,31 @@ pub fn replace_statements(statements: RefusedStatements) -> RefusedStatements {
     STATEMENTS.replace(statements)
 }
 
-/// Must run at each ReadyForQuery.
-pub fn end_batch() {
-    STATEMENTS.borrow_mut().end_batch();
+pub unsafe fn install_hooks() {
+    pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
+    pg_sys::RegisterSubXactCallback(Some(handle_subtransaction_event), std::ptr::null_mut());
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+    use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT};
+    if matches!(event, XACT_EVENT_COMMIT | XACT_EVENT_ABORT) {
+        STATEMENTS.borrow_mut().end_transaction(TOP_NESTING_LEVEL, event == XACT_EVENT_COMMIT);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn handle_subtransaction_event(
+    event: pg_sys::SubXactEvent::Type,
+    _id: pg_sys::SubTransactionId,
+    _parent_id: pg_sys::SubTransactionId,
+    _argument: *mut c_void,
+) {
+    use pg_sys::SubXactEvent::{SUBXACT_EVENT_ABORT_SUB, SUBXACT_EVENT_COMMIT_SUB};
+    if matches!(event, SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB) {
+        let nesting_level = pg_sys::GetCurrentTransactionNestLevel();
+        STATEMENTS.borrow_mut().end_transaction(nesting_level, event == SUBXACT_EVENT_COMMIT_SUB);
+    }
 }
 
 unsafe fn get_statement_text<'a>() -> Option<&'a [u8]> {
@@ -59,7 +82,6 @@ pub unsafe fn observe_error(body: &[u8]) {
         _ => false,
     };
     IS_REFUSING.set(IS_REFUSING.get() || is_refusal);
-    STATEMENTS.borrow_mut().restore_parameters();
     // A cancel request can fail a SET in PostgreSQL too.
     let is_canceled = find_field(body, b'M').ends_with(b"user request");
     let is_in_refused_block = find_field(body, b'C') == b"25P02" && !STATEMENTS.borrow().is_empty();
@@ -97,18 +119,20 @@ pub unsafe fn check_refusal(utility_statement: *const pg_sys::Node) {
 }
 
 /// Returns whether `utility_statement` only changes settings, and so may run under any.
-unsafe fn accept_setting_change(utility_statement: *const pg_sys::Node) -> bool {
+unsafe fn accept_setting_change(utility_statement: *const pg_sys::Node, nesting_level: i32) -> bool {
     use pg_sys::VariableSetKind::{VAR_RESET, VAR_SET_DEFAULT, VAR_SET_VALUE};
     match utility_statement.as_ref().map(|node| node.type_) {
         Some(NodeTag::T_VariableSetStmt) => {
             let statement = &*utility_statement.cast::<pg_sys::VariableSetStmt>();
             if !statement.is_local && matches!(statement.kind, VAR_SET_VALUE | VAR_SET_DEFAULT | VAR_RESET) {
-                STATEMENTS.borrow_mut().accept_parameter(&CStr::from_ptr(statement.name).to_string_lossy());
+                STATEMENTS
+                    .borrow_mut()
+                    .accept_parameter(&CStr::from_ptr(statement.name).to_string_lossy(), nesting_level);
             }
         }
         Some(NodeTag::T_DiscardStmt) => {
             if (*utility_statement.cast::<pg_sys::DiscardStmt>()).target == pg_sys::DiscardMode::DISCARD_ALL {
-                STATEMENTS.borrow_mut().accept_all_parameters();
+                STATEMENTS.borrow_mut().accept_all_parameters(nesting_level);
             }
         }
         _ => return false,
@@ -131,18 +155,28 @@ unsafe fn check_refused_statements(utility_statement: *const pg_sys::Node) {
         }
         return;
     }
-    let is_repetition = text.is_some_and(|text| STATEMENTS.borrow_mut().accept_repetition(text));
-    if accept_setting_change(utility_statement) || is_repetition {
+    if !STATEMENTS.borrow().has_pending_texts() {
         return;
     }
+    let nesting_level = pg_sys::GetCurrentTransactionNestLevel();
+    let sequence_number = text.and_then(|text| STATEMENTS.borrow_mut().accept_repetition(text, nesting_level));
+    if accept_setting_change(utility_statement, nesting_level) || !STATEMENTS.borrow().has_pending_texts() {
+        return;
+    }
+    // A client repeats its changes of settings in their order. Any other text may belong behind all of them, even if it was refused.
+    let end_number = sequence_number.filter(|_| text.is_some_and(setting_changes::is_explicit_change));
+    let end_number = end_number.unwrap_or(u64::MAX);
     // They stay if reading the catalog fails.
-    let statements = STATEMENTS.borrow().clone();
-    if setting_changes::may_change_settings(statements.iter_texts()) {
+    let texts = STATEMENTS.borrow().list_texts_before(end_number);
+    if texts.is_empty() {
+        return;
+    }
+    if setting_changes::may_change_settings(texts.iter().map(Option::as_deref)) {
         pg_sys::ExitOnAnyError = true;
         let message =
             "terminating connection because a failed statement that may change its role or settings was not repeated";
         let detail = "The statement could have run under the previous role or settings.";
         Report::new("40001", message).with_detail(detail).raise();
     }
-    STATEMENTS.take();
+    STATEMENTS.borrow_mut().remove_texts_before(end_number);
 }

@@ -9,22 +9,33 @@ use pgrx::pg_sys::{self, HeapTuple, Oid};
 use waterline_ipc::refused_statements::extract_ascii;
 
 use crate::pg::ffi;
-use crate::transaction::catalog::{self, Catalog, FIRST_USER_OID, get_form};
+use crate::transaction::catalog::{self, ATTRIBUTE_DEFAULT, CLASS, Catalog, FIRST_USER_OID, get_form};
 
 const SET_FUNCTION: &str = "set_config";
 /// An UPDATE of this view calls `SET_FUNCTION`.
 const SETTINGS_VIEW: &str = "pg_settings";
+const SETTING_COMMANDS: [&str; 3] = ["set", "reset", "discard"];
 /// The text of the EXECUTE of SQL or PL/pgSQL is unknown.
 const COMMAND_WORDS: [&str; 4] = ["set", "reset", "discard", "execute"];
+/// A statement without these runs no trigger, default, constraint or rule of a table that it names.
+const WRITE_WORDS: [&str; 7] = ["insert", "update", "delete", "merge", "truncate", "copy", "alter"];
+/// A statement without these, other than SELECT INTO, runs no event trigger.
+const DDL_WORDS: [&str; 10] =
+    ["create", "alter", "drop", "comment", "grant", "revoke", "import", "refresh", "reindex", "security"];
 /// In PL/pgSQL a command can follow these.
 const LEADING_WORDS: [&str; 7] = ["begin", "then", "else", "loop", "query", "for", "in"];
 const LOCAL_SCOPES: [&str; 3] = ["local", "transaction", "constraints"];
 /// A function in any other language counts as a change. One in C has its symbol as its source.
 const KNOWN_LANGUAGES: [&CStr; 4] = [c"internal", c"c", c"sql", c"plpgsql"];
+const FUNCTION: u32 = 1255;
+const TYPE: u32 = 1247;
+const CONSTRAINT: u32 = catalog::constraints::CONSTRAINT.to_u32();
 const REWRITE: u32 = 2618;
-/// The catalogs with expressions that may be volatile: `pg_proc`, `pg_rewrite`, `pg_attrdef`, `pg_constraint`, `pg_policy`,
-/// `pg_trigger` and `pg_type`.
-const EXPRESSION_CATALOGS: [u32; 7] = [1255, REWRITE, 2604, 2606, 3256, 2620, 1247];
+const TRIGGER: u32 = 2620;
+const POLICY: u32 = 3256;
+const EVENT_TRIGGER: u32 = 3466;
+/// The catalogs with expressions that may be volatile.
+const EXPRESSION_CATALOGS: [u32; 7] = [FUNCTION, REWRITE, ATTRIBUTE_DEFAULT, CONSTRAINT, POLICY, TRIGGER, TYPE];
 
 fn is_word_character(character: char) -> bool {
     character.is_ascii_alphanumeric() || character == '_'
@@ -84,7 +95,7 @@ fn remove_literals(text: &str) -> Option<String> {
 }
 
 /// `text` is SQL or PL/pgSQL, in lower case.
-fn has_setting_change(text: &str) -> bool {
+fn has_setting_change(text: &str, command_words: &[&str]) -> bool {
     let code = remove_literals(text);
     let is_change = |word| {
         iter_occurrences(code.as_deref().unwrap_or(text), word).any(|(before, after)| {
@@ -92,9 +103,14 @@ fn has_setting_change(text: &str) -> bool {
             may_precede_command(before) && !(word == "set" && LOCAL_SCOPES.into_iter().any(|s| is_scope(s).is_some()))
         })
     };
-    COMMAND_WORDS.into_iter().any(is_change)
+    command_words.iter().copied().any(is_change)
         || text.split(SET_FUNCTION).skip(1).any(|after| !has_local_arguments(after))
         || has_name(text, SETTINGS_VIEW) && has_name(text, "update")
+}
+
+/// Returns whether `text` itself has a command that changes a setting.
+pub fn is_explicit_change(text: &[u8]) -> bool {
+    has_setting_change(&extract_ascii(text).to_ascii_lowercase(), &SETTING_COMMANDS)
 }
 
 fn has_name(text: &str, name: &str) -> bool {
@@ -116,12 +132,46 @@ unsafe fn list_user_rows(catalog: &Catalog) -> Vec<HeapTuple> {
     catalog::scan_catalog(&catalog.relation, index, &mut [key])
 }
 
-/// The objects whose use may change a setting, by catalog and OID.
-type Objects = Vec<(Oid, Oid)>;
+/// An object whose use may change a setting.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Object {
+    catalog: u32,
+    oid: u32,
+    /// Only a write to the relation, or to the rule's relation, does.
+    needs_write: bool,
+}
 
-/// Returns the objects that have such a change themselves, and the source of each other function.
-unsafe fn find_direct_changes() -> (Objects, Vec<(Oid, String)>) {
-    let (mut objects, mut sources) = (Vec::new(), Vec::new());
+impl Object {
+    fn new(catalog: Oid, oid: Oid, needs_write: bool) -> Self {
+        Self { catalog: catalog.to_u32(), oid: oid.to_u32(), needs_write }
+    }
+}
+
+/// Matches a text that has `name`, and one of `required_words` unless that is empty.
+struct Pattern {
+    name: String,
+    required_words: &'static [&'static str],
+}
+
+impl Pattern {
+    fn matches_text(&self, text: &str) -> bool {
+        has_name(text, &self.name)
+            && (self.required_words.is_empty() || self.required_words.iter().any(|word| has_name(text, word)))
+    }
+}
+
+#[derive(Default)]
+struct CatalogSummary {
+    /// The objects that have a change of a setting themselves.
+    objects: Vec<Object>,
+    /// The source of each other function.
+    sources: Vec<(Oid, String)>,
+    /// The referencing and the referenced table of each foreign key whose action writes to the former.
+    foreign_keys: Vec<(Oid, Oid)>,
+}
+
+unsafe fn read_catalog_summary() -> CatalogSummary {
+    let CatalogSummary { mut objects, mut sources, mut foreign_keys } = CatalogSummary::default();
     // `pg_depend` omits built-in functions.
     let call = format!(":funcid {} ", pg_sys::F_SET_CONFIG);
     for catalog in EXPRESSION_CATALOGS.map(|oid| Catalog::open(oid, pg_sys::AccessShareLock)) {
@@ -134,55 +184,106 @@ unsafe fn find_direct_changes() -> (Objects, Vec<(Oid, String)>) {
             if Oid::from(catalog.oid) == pg_sys::ProcedureRelationId {
                 let language = pg_sys::get_language_name(get_form::<pg_sys::FormData_pg_proc>(row).prolang, false);
                 let source = get_text(pg_sys::Anum_pg_proc_prosrc as usize - 1).unwrap_or_default().to_lowercase();
-                has_change |= !KNOWN_LANGUAGES.contains(&CStr::from_ptr(language)) || has_setting_change(&source);
+                has_change |=
+                    !KNOWN_LANGUAGES.contains(&CStr::from_ptr(language)) || has_setting_change(&source, &COMMAND_WORDS);
                 sources.extend((!has_change).then_some((oid, source)));
             }
-            objects.extend(has_change.then_some((catalog.oid.into(), oid)));
+            if catalog.oid == CONSTRAINT {
+                let constraint = get_form::<catalog::constraints::ConstraintForm>(row);
+                let tables = (constraint.conrelid, constraint.confrelid);
+                foreign_keys.extend(constraint.has_writing_action().then_some(tables));
+            }
+            objects.extend(has_change.then(|| Object::new(catalog.oid.into(), oid, false)));
         }
     }
-    (objects, sources)
+    CatalogSummary { objects, sources, foreign_keys }
 }
 
-/// Returns the names of the functions and views that may change a setting. Returns `None` if a statement need not name such an
-/// object, as with a trigger, a default or an operator.
-unsafe fn list_changing_names() -> Option<Vec<String>> {
-    let (mut objects, sources) = find_direct_changes();
-    let (mut names, mut visited_objects) = (Vec::new(), BTreeSet::new());
-    while let Some((catalog, oid)) = objects.pop() {
-        if !visited_objects.insert((catalog.to_u32(), oid.to_u32())) {
+/// Returns the relations to which `object`, a rule, trigger, default, constraint or policy, belongs.
+unsafe fn list_owners(object: Object) -> Vec<Object> {
+    use pg_sys::DependencyType::{DEPENDENCY_INTERNAL, DEPENDENCY_NORMAL};
+    let dependencies = catalog::list_dependencies(object.catalog.into(), object.oid.into()).into_iter();
+    let owners = dependencies.filter(|each| each.refclassid.to_u32() == CLASS && !each.has_type(DEPENDENCY_NORMAL));
+    owners
+        .map(|owner| {
+            let is_view_query = object.catalog == REWRITE && owner.has_type(DEPENDENCY_INTERNAL);
+            let affects_reads = object.catalog == POLICY || is_view_query && !object.needs_write;
+            Object::new(owner.refclassid, owner.refobjid, !affects_reads)
+        })
+        .collect()
+}
+
+/// Returns the objects whose use may imply that of `object`, a function or a relation, by the catalog's dependencies.
+unsafe fn list_users(object: Object, summary: &CatalogSummary) -> Vec<Object> {
+    let (catalog, oid) = (Oid::from(object.catalog), Oid::from(object.oid));
+    let is_user = |dependent: &catalog::DependencyForm| match dependent.classid.to_u32() {
+        _ if object.catalog == FUNCTION => !dependent.has_type(pg_sys::DependencyType::DEPENDENCY_INTERNAL),
+        FUNCTION | REWRITE => true,
+        // The others are parts of the relation, such as its row type or an index.
+        catalog => catalog == POLICY && !object.needs_write,
+    };
+    let dependents = catalog::list_dependents(catalog, oid).into_iter().filter(is_user);
+    let mut users: Vec<_> = dependents
+        .map(|user| Object::new(user.classid, user.objid, object.needs_write && user.classid.to_u32() == REWRITE))
+        .collect();
+    if object.catalog == CLASS {
+        // A table depends on its parents, and an index on its table.
+        let parents = catalog::list_dependencies(catalog, oid).into_iter().filter(|each| each.refclassid == catalog);
+        let referenced_tables = summary.foreign_keys.iter().filter(|key| key.0 == oid).map(|key| key.1);
+        let tables = parents.map(|parent| parent.refobjid).chain(referenced_tables);
+        users.extend(tables.map(|table| Object::new(catalog, table, true)));
+    }
+    users
+}
+
+/// Returns the patterns of the statements that may change a setting through the catalog. Returns `None` if any statement may, as
+/// through an operator, a cast or a domain.
+unsafe fn list_changing_patterns() -> Option<Vec<Pattern>> {
+    let mut summary = read_catalog_summary();
+    let (mut patterns, mut visited_objects) = (Vec::new(), BTreeSet::new());
+    while let Some(object) = summary.objects.pop() {
+        if !visited_objects.insert(object) {
             continue;
         }
-        let name = match catalog {
-            pg_sys::ProcedureRelationId => pg_sys::get_func_name(oid),
-            pg_sys::RelationRelationId if pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_VIEW => {
-                pg_sys::get_rel_name(oid)
+        let first_new_index = patterns.len();
+        let mut add_pattern = |name: &str, required_words| patterns.push(Pattern { name: name.into(), required_words });
+        match object.catalog {
+            FUNCTION | CLASS => {
+                let get_name = if object.catalog == FUNCTION { pg_sys::get_func_name } else { pg_sys::get_rel_name };
+                // Another session has dropped the object.
+                let Some(name) = get_name(object.oid.into()).as_ref().map(|name| normalize_name(name)) else {
+                    continue;
+                };
+                let required_words: &[&str] = if object.needs_write { &WRITE_WORDS } else { &[] };
+                add_pattern(&name, required_words);
+                let users = list_users(object, &summary);
+                summary.objects.extend(users);
             }
-            _ if catalog.to_u32() == REWRITE => {
-                let dependencies = catalog::list_dependencies(catalog, oid).into_iter();
-                let owners = dependencies.filter(|each| !each.has_type(pg_sys::DependencyType::DEPENDENCY_NORMAL));
-                objects.extend(owners.map(|owner| (owner.refclassid, owner.refobjid)));
-                continue;
+            REWRITE | TRIGGER | ATTRIBUTE_DEFAULT | CONSTRAINT | POLICY => {
+                // TRUNCATE CASCADE also follows foreign keys without an action.
+                if object.catalog == TRIGGER {
+                    add_pattern("truncate", &["cascade"]);
+                }
+                summary.objects.extend(Some(list_owners(object)).filter(|owners| !owners.is_empty())?);
+            }
+            EVENT_TRIGGER => {
+                add_pattern("", &DDL_WORDS);
+                add_pattern("select", &["into"]);
             }
             _ => return None,
-        };
-        // Another session has dropped the object.
-        let Some(name) = name.as_ref().map(|name| normalize_name(name)) else { continue };
-        let callers = sources.iter().filter(|(_, source)| has_name(source, &name));
-        objects.extend(callers.map(|&(oid, _)| (pg_sys::ProcedureRelationId, oid)));
-        // The others are parts of the object, such as a view's row type.
-        let dependents = catalog::list_dependents(catalog, oid).into_iter();
-        let users = dependents.filter(|each| !each.has_type(pg_sys::DependencyType::DEPENDENCY_INTERNAL));
-        objects.extend(users.map(|user| (user.classid, user.objid)));
-        names.push(name);
+        }
+        let is_caller = |source: &str| patterns[first_new_index..].iter().any(|pattern| pattern.matches_text(source));
+        let callers = summary.sources.iter().filter(|(_, source)| is_caller(source));
+        summary.objects.extend(callers.map(|&(oid, _)| Object::new(FUNCTION.into(), oid, false)));
     }
-    Some(names)
+    Some(patterns)
 }
 
 /// Returns whether any of `texts` may change a setting. `None` is an unknown text. Must run in a transaction.
 pub unsafe fn may_change_settings<'a>(mut texts: impl Iterator<Item = Option<&'a str>>) -> bool {
-    let names = ffi::with_temporary_context(|| list_changing_names());
+    let patterns = ffi::with_temporary_context(|| list_changing_patterns());
     texts.any(|text| {
-        let Some((text, names)) = text.map(str::to_ascii_lowercase).zip(names.as_ref()) else { return true };
-        has_setting_change(&text) || names.iter().any(|name| has_name(&text, name))
+        let Some((text, patterns)) = text.map(str::to_ascii_lowercase).zip(patterns.as_ref()) else { return true };
+        has_setting_change(&text, &COMMAND_WORDS) || patterns.iter().any(|pattern| pattern.matches_text(&text))
     })
 }

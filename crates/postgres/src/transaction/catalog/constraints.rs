@@ -21,7 +21,7 @@ pub struct ConstraintForm {
     condeferred: bool,
     conenforced: bool,
     convalidated: bool,
-    conrelid: Oid,
+    pub conrelid: Oid,
     pub contypid: Oid,
     conindid: Oid,
     conparentid: Oid,
@@ -33,6 +33,11 @@ pub struct ConstraintForm {
 }
 
 impl ConstraintForm {
+    /// Returns whether this is a foreign key with CASCADE, SET NULL or SET DEFAULT.
+    pub fn has_writing_action(&self) -> bool {
+        self.foreign_key_types[..2].iter().any(|action| b"cnd".contains(action))
+    }
+
     /// Only CHECK and NOT NULL constraints pass to inheritance children.
     pub fn is_inheritable(&self) -> bool {
         matches!(self.contype, b'c' | b'n') && !self.connoinherit
