@@ -53,6 +53,7 @@ def test_statements_that_reach_no_change_keep_session(shared_cluster: Cluster):
         "SELECT count_orders()",
         "INSERT INTO orders_audit VALUES (1)",
         "DELETE FROM products",
+        "DO $$ BEGIN UPDATE orders_audit -- all rows\n SET id = 1; END $$",
     ]
     assert query_after_refusal(shared_cluster, statements) == ["2", "SELECT 1", "I"]
 
@@ -66,8 +67,9 @@ def test_statements_that_reach_no_change_keep_session(shared_cluster: Cluster):
         "INSERT INTO visits DEFAULT VALUES",
         "TABLE secret_view",
         "CREATE SCHEMA other",
+        "DO $$ BEGIN NULL; -- one\n -- two\n SET ROLE postgres; END $$",
     ],
-    ids=["function and view", "parent", "foreign key action", "default", "policy", "event trigger"],
+    ids=["function and view", "parent", "foreign key action", "default", "policy", "event trigger", "comments"],
 )
 def test_statement_that_may_reach_change_ends_session(shared_cluster: Cluster, sql: str):
     assert query_after_refusal(shared_cluster, [sql]) == ["40001"]

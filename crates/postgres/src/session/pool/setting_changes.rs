@@ -24,6 +24,8 @@ const DDL_WORDS: [&str; 10] =
     ["create", "alter", "drop", "comment", "grant", "revoke", "import", "refresh", "reindex", "security"];
 /// In PL/pgSQL a command can follow these.
 const LEADING_WORDS: [&str; 7] = ["begin", "then", "else", "loop", "query", "for", "in"];
+/// A command may follow any longer run of `--` comments.
+const MAX_COMMENT_LINES: usize = 16;
 const LOCAL_SCOPES: [&str; 3] = ["local", "transaction", "constraints"];
 /// A function in any other language counts as a change. One in C has its symbol as its source.
 const KNOWN_LANGUAGES: [&CStr; 4] = [c"internal", c"c", c"sql", c"plpgsql"];
@@ -47,15 +49,23 @@ fn iter_occurrences<'a>(text: &'a str, word: &'a str) -> impl Iterator<Item = (&
     parts.filter(|(before, after)| !before.ends_with(is_word_character) && !after.starts_with(is_word_character))
 }
 
-/// Returns whether a command may follow `text`. Any comment may hide a semicolon.
-fn may_precede_command(text: &str) -> bool {
-    let text = text.trim_end_matches(char::is_whitespace);
-    let last_word = &text[text.trim_end_matches(is_word_character).len()..];
-    text.is_empty()
-        || text.ends_with(';')
-        || text.ends_with("*/")
-        || LEADING_WORDS.contains(&last_word)
-        || text.rsplit(['\n', '\r']).next().is_some_and(|line| line.contains("--"))
+/// Returns whether a command may follow `text`. A block comment may hide a semicolon.
+fn may_precede_command(mut text: &str) -> bool {
+    for _ in 0..MAX_COMMENT_LINES {
+        text = text.trim_end_matches(char::is_whitespace);
+        let last_word = &text[text.trim_end_matches(is_word_character).len()..];
+        if text.is_empty() || text.ends_with(';') || text.ends_with("*/") || LEADING_WORDS.contains(&last_word) {
+            return true;
+        }
+        let last_line = text.rsplit(['\n', '\r']).next().unwrap_or_default();
+        match last_line.split_once("--") {
+            None => return false,
+            // The first marker may be in a literal.
+            Some((_, comment)) if comment.contains("--") => return true,
+            Some((code, _)) => text = &text[..text.len() - last_line.len() + code.len()],
+        }
+    }
+    true
 }
 
 /// Returns whether `text` starts with arguments in parentheses, of which the last is `true`.
