@@ -39,12 +39,12 @@ def test_new_orders_continue_beside_many_cold_reads(start_cluster):
 
     refund_connections = [cluster.connect_postgres() for _ in range(REFUND_CLIENT_COUNT)]
     with cluster.connect_postgres() as connection, ThreadPoolExecutor(REFUND_CLIENT_COUNT) as executor:
+        connection.execute("SET statement_timeout = '10s'")
         cluster.kill_node("object-store")
         try:
             for refund_connection in refund_connections:
                 executor.submit(refund_old_orders, refund_connection)
             assert has_failed_refund.wait(60)
-            # Behind refunds that each wait for the store, an insert would exceed `max_queue_wait_ms`.
             for order_id in range(1, 4):
                 assert run_statement(connection, f"INSERT INTO orders VALUES ({order_id})").sqlstate is None
         finally:
