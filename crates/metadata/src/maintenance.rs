@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use waterline_columnar::manifest::format::list_checkpoints;
 use waterline_columnar::manifest::{CompactionEdit, Edit, Manifest};
-use waterline_protocol::log::GetControlState;
+use waterline_protocol::log::{COLLECTION_PROBLEM_PREFIX, GetControlState};
 use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{ErrorKind, Lsn, Record, Result, TableId};
 
@@ -116,7 +116,7 @@ pub async fn collect_garbage(service: Arc<ActiveService>) {
         }
         // An outage is reported by the nodes that it affects, and ends long before the next collection.
         let damage = failure.filter(|error| error.kind == ErrorKind::Corrupt);
-        service.node.set_collection_problem(damage.map(|error| format!("garbage collection is incomplete: {error}")));
+        service.node.set_collection_problem(damage.map(|error| format!("{COLLECTION_PROBLEM_PREFIX}: {error}")));
     }
 }
 

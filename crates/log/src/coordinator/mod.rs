@@ -297,7 +297,8 @@ impl Coordinator {
 
     /// Returns whether the transcoders or the metadata services are all down or report a problem.
     pub fn is_tiering_stopped(&self) -> bool {
-        let is_stopped = |role| self.iter_live_nodes(role).all(|record| record.heartbeat.problem.is_some());
+        let is_stopped =
+            |role| self.iter_live_nodes(role).all(|record| record.heartbeat.get_tiering_problem().is_some());
         is_stopped(Role::Transcoder) || is_stopped(Role::Metadata)
     }
 
@@ -310,7 +311,7 @@ impl Coordinator {
         }
         let roles = [Role::Transcoder, Role::Metadata, Role::Pageserver];
         for NodeRecord { heartbeat, .. } in roles.into_iter().flat_map(|role| self.iter_live_nodes(role)) {
-            if let Some(problem) = &heartbeat.problem {
+            if let Some(problem) = heartbeat.get_tiering_problem() {
                 return format!("{} reports: {problem}", heartbeat.process.node);
             }
         }
