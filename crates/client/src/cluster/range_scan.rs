@@ -6,6 +6,7 @@
 //! servers return every row. A scan that has chosen the watermark continues from the horizon if the object store fails.
 
 use std::cmp::Ordering;
+use std::pin::pin;
 
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
@@ -285,9 +286,10 @@ impl RangeScan {
                 self.has_more_changes = false;
                 break;
             }
-            let permit = if is_budgeted { None } else { Some(client.0.scan_limits.reserve_pages(server_count).await) };
-            let result = client.read_changes(&mut self.request).await;
-            drop(permit);
+            let result = {
+                let read = pin!(client.read_changes(&mut self.request));
+                if is_budgeted { read.await } else { client.0.scan_limits.run_page_request(server_count, read).await }
+            };
             match result {
                 Ok(page) => {
                     // Spares the load of a manifest, which fails in an outage of the object store.

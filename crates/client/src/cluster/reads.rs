@@ -50,7 +50,7 @@ impl Client {
         keys: &[Bytes],
         lsn: Lsn,
     ) -> Result<Vec<Option<RowVersion>>> {
-        let (key_count, _permit) = self.0.scan_limits.reserve_key_read(table, keys.len()).await;
+        let (key_count, _permit) = self.0.scan_limits.reserve_key_read(table, keys.len());
         let versions = self.fetch_rows(table, &keys[..key_count], lsn).await?;
         let byte_count: usize = versions.iter().flatten().map(|version| version.row.len()).sum();
         self.0.scan_limits.record_row_size(table, byte_count / versions.len());

@@ -2,12 +2,14 @@
 //!
 //! A scan keeps buffers between its batches only with a permit that it got without waiting. Any other scan waits for a
 //! permit for each read, and holds it only while it waits for storage. So nested scans and idle cursors block no scan.
+//! A page server may delay the reads of one table or shard for long, so no read waits for the reply to another one.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_columnar::FileReader;
 use waterline_protocol::page::MIN_CHANGES_BYTES;
 use waterline_types::{Result, TableId, error};
@@ -17,8 +19,10 @@ const SCAN_BYTES: u64 = 3 << 20;
 /// A scan needs `SCAN_BYTES` more for each this many files that it merges.
 const MERGED_FILES_PER_WEIGHT: usize = 32;
 const MIN_PAGE_COUNT: usize = 32;
+/// A request for small pages returns its permits after this time, even without a reply.
+const PAGE_PERMIT_TIMEOUT: Duration = Duration::from_millis(250);
 const MIN_COLD_WEIGHT: usize = 4;
-/// The expected sizes of the reply to a read of many keys: without a permit, with one that it has waited for, and with a
+/// The expected sizes of the reply to a read of many keys: without a permit, with one of `read_permits`, and with a
 /// permit for buffers.
 const UNBUDGETED_READ_BYTES: usize = 64 << 10;
 const SMALL_READ_BYTES: usize = 256 << 10;
@@ -32,7 +36,7 @@ pub(crate) struct ScanLimits {
     /// One for each reply of `MIN_CHANGES_BYTES`.
     page_permits: Semaphore,
     cold_permits: Arc<Semaphore>,
-    /// One for each reply of `SMALL_READ_BYTES`. They are not `page_permits`, because they may wait for the object store.
+    /// One for each reply of `SMALL_READ_BYTES`. Their holders may wait for the object store, so no read waits for one.
     read_permits: Arc<Semaphore>,
     /// The bytes for each key in the last read, by table id modulo the length.
     row_sizes: [AtomicUsize; ROW_SIZE_COUNT],
@@ -68,10 +72,14 @@ impl ScanLimits {
         self.buffer_permits.clone().try_acquire_many_owned(weight).ok()
     }
 
-    /// Waits for the right to request one small page from each of `server_count` page servers.
-    pub async fn reserve_pages(&self, server_count: usize) -> SemaphorePermit<'_> {
-        let permits = self.page_permits.acquire_many(server_count.min(MIN_PAGE_COUNT) as u32);
-        permits.await.expect("the semaphore is never closed")
+    /// Waits for the right to run `request`, which reads one small page from each of `server_count` page servers.
+    pub async fn run_page_request<F: Future>(&self, server_count: usize, mut request: Pin<&mut F>) -> F::Output {
+        let permits = self.page_permits.acquire_many(server_count.min(MIN_PAGE_COUNT) as u32).await;
+        if let Ok(reply) = tokio::time::timeout(PAGE_PERMIT_TIMEOUT, &mut request).await {
+            return reply;
+        }
+        drop(permits);
+        request.await
     }
 
     /// Waits for the right to read one batch from column files. Fails if no read succeeds for as long as one may take.
@@ -91,7 +99,7 @@ impl ScanLimits {
     }
 
     /// Returns how many of `key_count` keys of `table` one request may read, and the permit to hold until its reply.
-    pub async fn reserve_key_read(&self, table: TableId, key_count: usize) -> (usize, Option<OwnedSemaphorePermit>) {
+    pub fn reserve_key_read(&self, table: TableId, key_count: usize) -> (usize, Option<OwnedSemaphorePermit>) {
         let count_keys = |reply_bytes: usize| {
             (reply_bytes / self.get_row_size(table).load(Ordering::Relaxed).max(1)).clamp(1, key_count)
         };
@@ -101,8 +109,8 @@ impl ScanLimits {
         if let Some(permit) = self.try_reserve_buffers(1) {
             return (count_keys(LARGE_READ_BYTES), Some(permit));
         }
-        let permit = self.read_permits.clone().acquire_owned().await.ok();
-        (count_keys(SMALL_READ_BYTES), permit)
+        let permit = self.read_permits.clone().try_acquire_owned().ok();
+        (count_keys(if permit.is_some() { SMALL_READ_BYTES } else { UNBUDGETED_READ_BYTES }), permit)
     }
 
     pub fn record_row_size(&self, table: TableId, row_bytes: usize) {
