@@ -2,7 +2,7 @@
 //!
 //! **Invariant.** A read fails early only if the limit's number of others are waiting, and the last slow read has recently failed.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -47,15 +47,23 @@ impl OutageLimit {
         self.waiting_count.load(Ordering::Relaxed)
     }
 
-    /// `read` must wait for nothing but the object store.
-    pub async fn run_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
-        let Some(&max_count) = self.max_waiting_count.get() else { return read.await };
-        let (mut read, start_time) = (pin!(read), Instant::now());
-        let result = loop {
-            if let Ok(result) = tokio::time::timeout(CHECK_INTERVAL, &mut read).await {
-                break result;
+    fn is_in_outage(&self) -> bool {
+        self.outage_end_time.lock().is_some_and(|time| Instant::now() < time)
+    }
+
+    /// Returns whether the store is known to be down, and a wait since `start_time` is as long as a failed read.
+    pub fn has_waited_in_outage(&self, start_time: Instant) -> bool {
+        start_time.elapsed() >= MIN_FAILURE_DURATION && self.is_in_outage()
+    }
+
+    /// Counts `wait` as a waiting read. Its result is no evidence about the store, so it may wait behind other reads.
+    pub async fn limit_wait<T>(&self, mut wait: Pin<&mut impl Future<Output = Result<T>>>) -> Result<T> {
+        let Some(&max_count) = self.max_waiting_count.get() else { return wait.await };
+        loop {
+            if let Ok(result) = tokio::time::timeout(CHECK_INTERVAL, &mut wait).await {
+                return result;
             }
-            if self.outage_end_time.lock().is_some_and(|time| Instant::now() < time) {
+            if self.is_in_outage() {
                 let earlier_count = self.waiting_count.fetch_add(1, Ordering::Relaxed);
                 let _guard = WaitGuard(&self.waiting_count);
                 if earlier_count >= max_count {
@@ -64,9 +72,18 @@ impl OutageLimit {
                         "the object store is unavailable, and {max_count} other reads wait for it"
                     ));
                 }
-                break read.await;
+                return wait.await;
             }
-        };
+        }
+    }
+
+    /// `read` must wait for nothing but the object store.
+    pub async fn run_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        if self.max_waiting_count.get().is_none() {
+            return read.await;
+        }
+        let start_time = Instant::now();
+        let result = self.limit_wait(pin!(read)).await;
         match &result {
             Ok(_) if start_time.elapsed() >= CHECK_INTERVAL => *self.outage_end_time.lock() = None,
             Err(error) if error.kind == ErrorKind::ObjectStore && start_time.elapsed() >= MIN_FAILURE_DURATION => {

@@ -6,6 +6,7 @@
 //! servers return every row. A scan that has chosen the watermark continues from the horizon if the object store fails.
 
 use std::cmp::Ordering;
+use std::mem;
 use std::pin::pin;
 
 use futures::TryStreamExt;
@@ -17,8 +18,8 @@ use waterline_protocol::page::{GetChanges, MIN_CHANGES_BYTES};
 use waterline_transaction::row_batch::RowBatchBuilder;
 use waterline_types::{Error, ErrorKind, KeyRange, Lsn, Result, ShardSet};
 
+use super::idle_buffers::IdleBuffers;
 use super::reads::{MAX_CHANGES_PER_REQUEST, get_range_shards};
-use super::scan_limits::compute_scan_weight;
 use super::{Client, SnapshotGuard};
 use crate::fast_path::FastPath;
 use crate::request::ScanSpec;
@@ -52,6 +53,8 @@ pub(crate) struct RangeScan {
     /// Holds the position of the column files, which may be below the scan's.
     view_guard: Option<SnapshotGuard>,
     buffer_permit: Option<OwnedSemaphorePermit>,
+    /// Holds `buffer_permit` and the buffers between batches.
+    idle_buffers: Option<IdleBuffers<ScanBuffers>>,
     /// Lets a scan without `buffer_permit` read column files for the current batch.
     cold_permit: Option<OwnedSemaphorePermit>,
     /// The size of a permit for the open column files, or 0 if the range has none.
@@ -70,6 +73,13 @@ enum ColdSource {
     Unopened,
     Open(BoxStream<'static, Result<SortedRows>>),
     Exhausted,
+}
+
+pub(super) struct ScanBuffers {
+    changes: ChangeBatch,
+    cold_source: ColdSource,
+    cold_rows: SortedRows,
+    permit: OwnedSemaphorePermit,
 }
 
 impl RangeScan {
@@ -112,6 +122,7 @@ impl RangeScan {
             cold_index: 0,
             view_guard: None,
             buffer_permit: None,
+            idle_buffers: None,
             cold_permit: None,
             cold_weight: 0,
             is_short: shards != ShardSet::ALL || row_count_hint.is_some_and(|count| count <= MAX_SHORT_SCAN_ROWS),
@@ -143,6 +154,7 @@ impl RangeScan {
 
     /// Returns the next rows. The batch is empty only if the scan is complete.
     pub async fn read_batch(&mut self) -> Result<RowBatch> {
+        self.restore_idle_buffers();
         let result = match self.merge_batch().await {
             Err(error) if error.kind == ErrorKind::ObjectStore && self.prefers_column_files => {
                 (self.prefers_column_files, self.store_error, self.request.base_lsn) = (false, Some(error), None);
@@ -163,7 +175,31 @@ impl RangeScan {
         if needs_permit && !self.is_complete() && !self.try_reserve_buffers() {
             self.release_buffers();
         }
+        self.register_idle_buffers();
         Ok(batch)
+    }
+
+    fn register_idle_buffers(&mut self) {
+        if !self.is_complete()
+            && let Some(permit) = self.buffer_permit.take()
+        {
+            let buffers = ScanBuffers {
+                changes: mem::take(&mut self.changes),
+                cold_source: mem::replace(&mut self.cold_source, ColdSource::Unopened),
+                cold_rows: mem::take(&mut self.cold_rows),
+                permit,
+            };
+            self.idle_buffers = Some(self.client.0.scan_limits.idle_buffers.register_buffers(buffers));
+        }
+    }
+
+    fn restore_idle_buffers(&mut self) {
+        let Some(idle_buffers) = self.idle_buffers.take() else { return };
+        let Some(ScanBuffers { changes, cold_source, cold_rows, permit }) = idle_buffers.take_buffers() else {
+            return self.release_buffers();
+        };
+        (self.changes, self.cold_source, self.cold_rows) = (changes, cold_source, cold_rows);
+        self.buffer_permit = Some(permit);
     }
 
     /// Returns whether the scan has a `buffer_permit` of its current weight.
@@ -200,7 +236,8 @@ impl RangeScan {
                     break;
                 }
                 self.release_buffers();
-                self.cold_permit = Some(self.client.0.scan_limits.reserve_cold_batch(self.cold_weight).await?);
+                let store = self.client.get_column_store();
+                self.cold_permit = Some(self.client.0.scan_limits.reserve_cold_batch(store, self.cold_weight).await?);
                 continue;
             }
             while !self.has_cold_rows()
@@ -330,7 +367,8 @@ impl RangeScan {
                 if let Some(error) = self.store_error.take_if(|_| file_count > 0) {
                     return Err(error);
                 }
-                self.cold_weight = if file_count > 0 { compute_scan_weight(file_count) } else { 0 };
+                self.cold_weight =
+                    if file_count > 0 { self.client.0.scan_limits.compute_scan_weight(file_count) } else { 0 };
                 self.view_guard = Some(self.client.hold_snapshot(view.get_lsn()));
                 ColdSource::Open(
                     view.scan_sorted_rows(table, OrderedScanOptions { key_range, ..self.cold_options.clone() }),

@@ -10,9 +10,13 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use waterline_columnar::FileReader;
+use tokio::time::Instant;
+use waterline_columnar::{ColumnStore, FileReader};
 use waterline_protocol::page::MIN_CHANGES_BYTES;
 use waterline_types::{Result, TableId, error};
+
+use super::idle_buffers::IdleBufferQueue;
+use super::range_scan::ScanBuffers;
 
 /// About what a scan holds apart from its reads ahead. Its weight is the number of these that it needs.
 const SCAN_BYTES: u64 = 3 << 20;
@@ -33,6 +37,7 @@ const ROW_SIZE_COUNT: usize = 1021;
 
 pub(crate) struct ScanLimits {
     buffer_permits: Arc<Semaphore>,
+    pub(super) idle_buffers: IdleBufferQueue<ScanBuffers>,
     /// One for each reply of `MIN_CHANGES_BYTES`.
     page_permits: Semaphore,
     cold_permits: Arc<Semaphore>,
@@ -40,13 +45,10 @@ pub(crate) struct ScanLimits {
     read_permits: Arc<Semaphore>,
     /// The bytes for each key in the last read, by table id modulo the length.
     row_sizes: [AtomicUsize; ROW_SIZE_COUNT],
-    max_cold_weight: usize,
+    /// Fits in both `buffer_permits` and `cold_permits`.
+    max_weight: usize,
     cold_batch_count: AtomicU64,
     reader: FileReader,
-}
-
-pub(super) fn compute_scan_weight(merged_file_count: usize) -> u32 {
-    (1 + merged_file_count / MERGED_FILES_PER_WEIGHT) as u32
 }
 
 impl ScanLimits {
@@ -55,21 +57,34 @@ impl ScanLimits {
     pub fn new(reader: &FileReader) -> Self {
         let cache_bytes = reader.get_cache_capacity();
         let max_cold_weight = ((cache_bytes / 4 / SCAN_BYTES) as usize).max(MIN_COLD_WEIGHT);
+        let buffer_count = (cache_bytes / 2).div_ceil(SCAN_BYTES) as usize;
         Self {
-            buffer_permits: Arc::new(Semaphore::new((cache_bytes / 2).div_ceil(SCAN_BYTES) as usize)),
+            buffer_permits: Arc::new(Semaphore::new(buffer_count)),
+            idle_buffers: IdleBufferQueue::new(),
             page_permits: Semaphore::new((cache_bytes as usize / 8 / MIN_CHANGES_BYTES).max(MIN_PAGE_COUNT)),
             cold_permits: Arc::new(Semaphore::new(max_cold_weight)),
             read_permits: Arc::new(Semaphore::new((cache_bytes as usize / 8 / SMALL_READ_BYTES).max(MIN_PAGE_COUNT))),
             row_sizes: [const { AtomicUsize::new(DEFAULT_ROW_BYTES) }; ROW_SIZE_COUNT],
-            max_cold_weight,
+            max_weight: max_cold_weight.min(buffer_count).max(1),
             cold_batch_count: AtomicU64::new(0),
             reader: reader.clone(),
         }
     }
 
+    pub fn compute_scan_weight(&self, merged_file_count: usize) -> u32 {
+        (1 + merged_file_count / MERGED_FILES_PER_WEIGHT).min(self.max_weight) as u32
+    }
+
     /// Returns the right to request large pages, to read ahead, and to keep buffers between batches.
+    ///
+    /// A scan with a `weight` above 1 would reopen many files for each batch, so it evicts the buffers of idle scans.
     pub fn try_reserve_buffers(&self, weight: u32) -> Option<OwnedSemaphorePermit> {
-        self.buffer_permits.clone().try_acquire_many_owned(weight).ok()
+        loop {
+            let permit = self.buffer_permits.clone().try_acquire_many_owned(weight).ok();
+            if permit.is_some() || weight == 1 || !self.idle_buffers.evict_oldest() {
+                return permit;
+            }
+        }
     }
 
     /// Waits for the right to run `request`, which reads one small page from each of `server_count` page servers.
@@ -82,17 +97,33 @@ impl ScanLimits {
         request.await
     }
 
-    /// Waits for the right to read one batch from column files. Fails if no read succeeds for as long as one may take.
-    pub async fn reserve_cold_batch(&self, weight: u32) -> Result<OwnedSemaphorePermit> {
+    /// Waits for the right to read one batch from column files. The wait counts as a read of `store` in an outage.
+    pub async fn reserve_cold_batch(&self, store: &ColumnStore, weight: u32) -> Result<OwnedSemaphorePermit> {
+        let (start_time, initial_successes) = (Instant::now(), self.count_successes());
+        let permit = store.get_outage_limit().limit_wait(pin!(self.acquire_cold_permit(weight))).await?;
+        if store.get_outage_limit().has_waited_in_outage(start_time) && self.count_successes() == initial_successes {
+            return Err(error!(
+                ObjectStore,
+                "the object store is unavailable: the scans ahead of this one have failed"
+            ));
+        }
+        Ok(permit)
+    }
+
+    fn count_successes(&self) -> impl PartialEq + use<> {
+        (self.cold_batch_count.load(Ordering::Relaxed), self.reader.get_request_totals())
+    }
+
+    /// Fails if no read succeeds for as long as one may take.
+    async fn acquire_cold_permit(&self, weight: u32) -> Result<OwnedSemaphorePermit> {
         let timeout = self.reader.get_wait_timeout();
-        let mut permit = pin!(self.cold_permits.clone().acquire_many_owned(weight.min(self.max_cold_weight as u32)));
-        let count_successes = || (self.cold_batch_count.load(Ordering::Relaxed), self.reader.get_request_totals());
+        let mut permit = pin!(self.cold_permits.clone().acquire_many_owned(weight));
         loop {
-            let previous_successes = count_successes();
+            let previous_successes = self.count_successes();
             if let Ok(permit) = tokio::time::timeout(timeout, &mut permit).await {
                 return Ok(permit.expect("the semaphore is never closed"));
             }
-            if count_successes() == previous_successes {
+            if self.count_successes() == previous_successes {
                 return Err(error!(ObjectStore, "object store is unresponsive: no scan has advanced for {timeout:?}"));
             }
         }
