@@ -6,3 +6,4 @@
 - **Fix:** A request's row count also limits its reply's bytes, which changes no message. A scan takes its permit for buffers before it requests a large page. Without one it waits for a permit for each small page or batch of column files, and holds that only while it waits for storage (`cluster/scan_limits.rs`). Reads of many keys had the same fault: 200 index scans took a compute node to 1,271 MiB. They now take permits too, and fewer keys if the table's rows are large. A page server shortens its replies while many are being built or queued.
 - **Cost:** Pages of wide rows are 1 MiB instead of 4 MiB. Scans beyond the budget queue. Replies to lock requests still have no common limit, since a permit must not be held during a lock wait.
 - **Tests:** `tests/pageserver/regressions/test_concurrent_scans_exceed_memory_budget.py`, hot and cold, beside idle cursors.
+- **Still open:** Reads of 1 MB rows by key exceed a page server's budget, see `wide_key_reads_exceed_memory_budget`. The gap of lock replies did not show separately: 64 sessions that each locked the same 256 rows of 128 kB peaked at 359 MiB of 512 with FOR SHARE, and at 197 MiB with FOR UPDATE. Wide UPDATEs, small commits that wait for locks, and the scans' spill files, which `disk_budget` does not count, were not tested.

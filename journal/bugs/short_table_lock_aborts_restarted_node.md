@@ -6,3 +6,4 @@
 - **Fix:** A commit without a schema change exempts each node that has taken all its table locks in storage since its start. Releasing the waiter's local lock was rejected, since its relation is open. A schema change behind such a waiter still invalidates the node, as does a table lock before `waterline upgrade finalize`.
 - **Cost:** One more request to each node that lacks the lock at the commit.
 - **Tests:** `tests/ddl/regressions/test_short_table_lock_aborts_restarted_node.py`.
+- **Still open:** The schema change behind a waiter (`tests/ddl/regressions/test_ddl_behind_waiter_aborts_restarted_node.py`). That test was run only on a build that precedes this fix.

@@ -1,0 +1,49 @@
+"""`waterline migrate` computes a generated column under the source's value of a custom setting."""
+
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, CommandError
+from harness.migration import Migration, create_migration
+from harness.stock_postgres import run_stock_postgres
+
+SERVER_REASON = (
+    "lost data: If a generated column's function reads a custom setting of the source's server, `waterline migrate`"
+    " computes the column without that setting, and can store another value."
+)
+DATABASE_REASON = (
+    "other: `waterline migrate` refuses a generated column whose function has only constant arguments and reads a"
+    " custom setting of ALTER DATABASE."
+)
+SCHEMA = """
+CREATE FUNCTION compute_tax(net int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+    AS $$BEGIN RETURN net * {percent}::int / 100; END$$;
+CREATE TABLE orders (id int PRIMARY KEY, net int, tax int GENERATED ALWAYS AS (compute_tax({argument})) STORED);
+INSERT INTO orders VALUES (1, 100)"""
+
+
+def check_tax(migration: Migration, percent: str, argument: str) -> None:
+    migration.query_source(SCHEMA.format(percent=percent, argument=argument))
+    migration.start_migration()
+    migration.run_command("cutover")
+    assert migration.query_target("TABLE orders") == migration.query_source("TABLE orders") == [(1, 100, 20)]
+
+
+@pytest.mark.xfail(reason=SERVER_REASON, raises=AssertionError, strict=True)
+def test_setting_of_server(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with (
+        run_stock_postgres("wal_level=logical", "shop.tax_percent=20") as server_url,
+        create_migration(shared_cluster, server_url, "server_tax", tmp_path) as migration,
+    ):
+        check_tax(migration, "coalesce(current_setting('shop.tax_percent', true), '5')", argument="net")
+
+
+@pytest.mark.xfail(reason=DATABASE_REASON, raises=CommandError, strict=True)
+def test_setting_of_database(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with (
+        run_stock_postgres("wal_level=logical") as server_url,
+        create_migration(shared_cluster, server_url, "database_tax", tmp_path) as migration,
+    ):
+        migration.query_source("ALTER DATABASE database_tax SET shop.tax_percent = 20")
+        check_tax(migration, "current_setting('shop.tax_percent')", argument="100")
