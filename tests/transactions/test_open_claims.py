@@ -212,12 +212,15 @@ def test_recalled_claims_survive_a_failover(start_cluster):
             assert get_summary(result) == "23505"
 
 
-def test_absent_key_lock_ignores_a_silent_node(shared_cluster: Cluster, sessions: list[Session]):
-    block, _, remote = sessions
-    order_id = begin_with_claims(block)
-    shared_cluster.pause_node("compute-0")
-    try:
-        result = remote.run(f"SELECT * FROM orders WHERE id = {order_id + 1}::bigint FOR UPDATE")
-    finally:
-        shared_cluster.resume_node("compute-0")
-    assert (result, block.run("COMMIT")) == ("SELECT 0", "COMMIT")
+def test_absent_key_lock_ignores_a_silent_node(start_cluster):
+    # The paused node is not fenced before the statement's timeout.
+    cluster = start_cluster({"settings.session_timeout_ms": 600_000, "settings.retry_timeout_ms": 1_200_000})
+    with open_sessions(cluster, 0, 1) as (block, remote):
+        block.run_checked(SCHEMA)
+        order_id = begin_with_claims(block)
+        cluster.pause_node("compute-0")
+        try:
+            result = remote.run(f"SELECT * FROM orders WHERE id = {order_id + 1}::bigint FOR UPDATE")
+        finally:
+            cluster.resume_node("compute-0")
+        assert (result, block.run("COMMIT")) == ("SELECT 0", "COMMIT")

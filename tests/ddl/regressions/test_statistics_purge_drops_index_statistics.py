@@ -1,13 +1,7 @@
 """A purge of the planner statistics replaces those of an expression index, as ANALYZE does."""
 
-import pytest
-
 from harness import Cluster, wait_until
 
-XFAIL_REASON = (
-    "other: The periodic purge of planner statistics removes those of an expression index on a written table, until "
-    "the next ANALYZE or purge of that table."
-)
 SCHEMA = """
 CREATE TABLE orders (id int PRIMARY KEY, total int);
 INSERT INTO orders SELECT id, 1 FROM generate_series(1, 20) AS id;
@@ -15,7 +9,6 @@ CREATE INDEX by_double_total ON orders ((2 * total))"""
 STATISTICS_QUERY = "SELECT most_common_vals::text FROM pg_stats WHERE tablename = '{}' AND attname <> 'id'"
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_index_has_statistics_after_purge(start_cluster) -> None:
     cluster: Cluster = start_cluster({"settings.max_purge_delay_seconds": 6}, computes=1)
     cluster.query(SCHEMA)

@@ -30,6 +30,6 @@ def test_row_is_writable_after_the_partition(start_cluster) -> None:
         wait_until(cluster.is_healthy, "a healthy cluster", 60)
         time.sleep(1)
         with cluster.connect_postgres(1) as connection:
-            connection.execute("SET statement_timeout = '60s'")
+            connection.execute("SET statement_timeout = '10s'")
             outcome = run_statement(connection, "UPDATE accounts SET balance = 0 WHERE id = 1")
             assert (outcome.sqlstate or outcome.status) == "UPDATE 1"

@@ -60,6 +60,6 @@ def test_row_is_writable_after_its_shard_returns(cluster: Cluster) -> None:
     wait_until(lambda: count_owned_shards(cluster) == initial_counts, "the return of the shards", 90)
     wait_until(cluster.is_healthy, "a healthy cluster", 60)
     with cluster.connect_postgres(1) as writer:
-        writer.execute("SET statement_timeout = '60s'")
+        writer.execute("SET statement_timeout = '10s'")
         outcome = run_statement(writer, f"UPDATE accounts SET balance = 0 WHERE id = {ACCOUNT_ID}")
         assert (outcome.sqlstate or outcome.status) == "UPDATE 1"

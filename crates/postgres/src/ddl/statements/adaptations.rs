@@ -139,10 +139,14 @@ unsafe fn route_temporary_table(name: *mut RangeVar, access_method: &mut *mut st
     }
 }
 
+/// Returns the relation `name` or `Oid::INVALID`, without locking it.
+pub unsafe fn find_relation(name: *const RangeVar) -> Oid {
+    pg_sys::RangeVarGetRelidExtended(name, pg_sys::NoLock as i32, pg_sys::RVROption::RVR_MISSING_OK, None, null_mut())
+}
+
 /// Returns the permanent user relation `name`, without locking it.
 pub unsafe fn find_shared_relation(name: *const RangeVar) -> Option<Oid> {
-    let flags = pg_sys::RVROption::RVR_MISSING_OK;
-    let oid = pg_sys::RangeVarGetRelidExtended(name, pg_sys::NoLock as i32, flags, None, null_mut());
+    let oid = find_relation(name);
     (oid.to_u32() >= FIRST_USER_OID && !pg_sys::isAnyTempNamespace(pg_sys::get_rel_namespace(oid))).then_some(oid)
 }
 

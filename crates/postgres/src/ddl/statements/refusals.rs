@@ -3,10 +3,10 @@
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag};
 
-use super::adaptations::find_shared_relation;
+use super::adaptations::{find_relation, find_shared_relation};
 use crate::pg::error::raise_unsupported;
 use crate::pg::ffi::{call_guarded, iter_attribute_numbers, iter_pointers};
-use crate::transaction::catalog::{FIRST_USER_OID, to_string};
+use crate::transaction::catalog::{FIRST_UNPINNED_OID, FIRST_USER_OID, to_string};
 use crate::transaction::snapshot;
 
 const LARGE_OBJECT: u32 = 2613;
@@ -52,8 +52,22 @@ unsafe extern "C-unwind" fn check_catalog_edits(
     NEXT_PERMISSION_HOOK.is_none_or(|next_hook| call_guarded!(next_hook(range_table, permissions, raises_error)))
 }
 
+/// Refuses a write to a table that `initdb` creates beside the catalogs, whose rows are neither stored nor replicated.
+unsafe fn check_builtin_table(oid: pg_sys::Oid) {
+    if (FIRST_UNPINNED_OID..FIRST_USER_OID).contains(&oid.to_u32())
+        && pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_RELATION
+    {
+        let name = to_string(pg_sys::get_rel_name(oid));
+        raise_unsupported(format_args!("writing to the built-in table {name}"), "Use a copy of the table.");
+    }
+}
+
 #[cold]
 unsafe fn check_catalog_edit(access: &pg_sys::RTEPermissionInfo) {
+    // A locking clause requires UPDATE, but names no column.
+    if access.requiredPerms & u64::from(pg_sys::ACL_INSERT | pg_sys::ACL_DELETE) != 0 || !access.updatedCols.is_null() {
+        check_builtin_table(access.relid);
+    }
     let name = to_string(pg_sys::get_rel_name(access.relid));
     let Some((_, editable_columns)) = STORAGE_CATALOGS.iter().find(|(each, _)| *each == name) else { return };
     let get_column_name = |number: i32| to_string(pg_sys::get_attname(access.relid, number as i16, false));
@@ -83,11 +97,13 @@ pub unsafe fn check_statement(statement: *mut pg_sys::Node) {
         NodeTag::T_CreateTableSpaceStmt => raise_unsupported("CREATE TABLESPACE", "Waterline places data by itself."),
         // These replace the current rows, even if they insert none.
         NodeTag::T_RefreshMatViewStmt => snapshot::check_writable(),
-        NodeTag::T_TruncateStmt
-            if iter_pointers::<pg_sys::RangeVar>((*statement.cast::<pg_sys::TruncateStmt>()).relations)
-                .any(|name| find_shared_relation(name).is_some()) =>
-        {
-            snapshot::check_writable()
+        NodeTag::T_TruncateStmt => {
+            for name in iter_pointers::<pg_sys::RangeVar>((*statement.cast::<pg_sys::TruncateStmt>()).relations) {
+                check_builtin_table(find_relation(name));
+                if find_shared_relation(name).is_some() {
+                    snapshot::check_writable();
+                }
+            }
         }
         _ => {}
     }

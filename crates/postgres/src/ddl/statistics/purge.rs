@@ -32,13 +32,14 @@ const POLL_INTERVAL_LIMITS: (Duration, Duration) = (Duration::from_millis(500), 
 const NO_DATABASE: u32 = 0;
 
 /// Selects the tables with statistics among those with the storage ids `$1` and their ancestors. `$2` adds every parent,
-/// since DDL may have dropped or detached a child.
+/// since DDL may have dropped or detached a child. An index stands for its table, because ANALYZE skips an index.
 const TABLE_QUERY: &str = "
     WITH RECURSIVE written AS (
         SELECT oid FROM pg_class WHERE relfilenode::int8 = ANY ($1)
         UNION SELECT starelid FROM pg_statistic WHERE stainherit AND $2
         UNION SELECT inhparent FROM pg_inherits JOIN written ON inhrelid = oid
-    ) SELECT array_agg(oid::int8) FROM written WHERE oid IN (SELECT starelid FROM pg_statistic)";
+    ) SELECT array_agg(DISTINCT coalesce(indrelid, oid)::int8) FROM written LEFT JOIN pg_index ON indexrelid = oid
+    WHERE oid IN (SELECT starelid FROM pg_statistic)";
 
 unsafe extern "C-unwind" {
     pub(super) fn RemoveStatistics(relation: Oid, column_number: i16);
