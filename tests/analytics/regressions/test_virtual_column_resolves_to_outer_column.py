@@ -100,6 +100,42 @@ def test_names_follow_later_ddl(order_cluster: Cluster) -> None:
     assert order_cluster.query("SELECT total FROM credits", "query-server") == [(7,)]
 
 
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""], ids=["keyed", "keyless"])
+def test_whole_rows_are_compared(order_cluster: Cluster, key: str) -> None:
+    order_cluster.query(f"""
+        DROP TABLE IF EXISTS items;
+        CREATE TABLE items (id int {key}, doubled int GENERATED ALWAYS AS (2 * id), name text);
+        INSERT INTO items (id, name) VALUES (1, 'a'), (2, NULL), (3, 'c');
+        INSERT INTO items (id, name) VALUES (1, 'a'), (2, NULL) ON CONFLICT DO NOTHING""")
+    operators = ["UNION", "EXCEPT", "EXCEPT ALL", "INTERSECT", "INTERSECT ALL", "UNION ALL TABLE items EXCEPT"]
+    queries = [f"TABLE items {operator} SELECT * FROM items WHERE id > 1" for operator in operators]
+    for query in [*queries, "SELECT DISTINCT * FROM items", "SELECT DISTINCT items.* FROM items, orders"]:
+        expected = [(row[0], row[2]) for row in order_cluster.query(f"{query} ORDER BY id")]
+        assert order_cluster.query(f"{query} ORDER BY id", "query-server") == expected
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT DISTINCT * FROM scales",
+        "TABLE doubles UNION TABLE triples",
+        "SELECT DISTINCT doubles.* FROM orders LEFT JOIN doubles ON order_id = 1",
+        "SELECT * FROM doubles, triples UNION SELECT * FROM triples, doubles",
+    ],
+)
+def test_rows_that_differ_in_virtual_column_are_not_merged(order_cluster: Cluster, query: str) -> None:
+    order_cluster.query("""
+        DROP TABLE IF EXISTS scales, doubles, triples;
+        CREATE TABLE scales (amount numeric, digits int GENERATED ALWAYS AS (scale(amount)));
+        CREATE TABLE doubles (id int, result int GENERATED ALWAYS AS (coalesce(id, 2)));
+        CREATE TABLE triples (id int, result int GENERATED ALWAYS AS (coalesce(id, 3)));
+        INSERT INTO scales VALUES (1.0), (1.00);
+        INSERT INTO doubles VALUES (NULL); INSERT INTO triples VALUES (NULL)""")
+    assert len(order_cluster.query(query)) == 2
+    with suppress(adbc_driver_manager.NotSupportedError):
+        assert len(order_cluster.query(query, "query-server")) == 2
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=adbc_driver_manager.NotSupportedError,

@@ -80,6 +80,8 @@ struct Binder<'a> {
     shared_plans: SharedPlans,
     /// The expression behind each column that USING has merged.
     merged_definitions: HashMap<datafusion::logical_expr::Expr, datafusion::logical_expr::Expr>,
+    /// The origin of each column that stands for a virtual generated one.
+    virtual_columns: HashMap<datafusion::logical_expr::Expr, relation::VirtualColumn>,
     collations: Collations,
     /// The names of the types of the tables' columns.
     type_names: HashMap<Type, Arc<str>>,
@@ -107,6 +109,7 @@ pub fn bind_statement(
         common_tables: Vec::new(),
         shared_plans: SharedPlans::default(),
         merged_definitions: HashMap::default(),
+        virtual_columns: HashMap::default(),
         collations: Collations::new(catalog.find_uncollatable_type()),
         type_names,
         budget: Budget::default(),

@@ -10,7 +10,7 @@ use super::casts::resolve_unknown;
 use super::comparisons::parse_comparison_operator;
 use crate::sql::plan::{create_column, has_columns};
 use crate::sql::relation::{Aggregation, Relation, limit_plan, remove_duplicate_matches};
-use crate::sql::scope::{Deferred, refuse_outer_reference};
+use crate::sql::scope::{Deferred, VIRTUAL_COLUMN_TYPE, refuse_outer_reference};
 use crate::sql::syntax::{expect_node, get_child, get_object_name, list_row_fields};
 use crate::sql::value::{Value, build_case, call_exact};
 use crate::sql::{Binder, Result};
@@ -22,6 +22,9 @@ impl Binder<'_> {
         let columns: Vec<_> = relation.columns.drain(..).map(|column| resolve_unknown(column.value)).collect();
         match (link.sub_link_type(), &columns[..]) {
             (SubLinkType::ExistsSublink, _) => self.build_existence_test(relation).map(Value::from_condition),
+            _ if columns.iter().any(|column| column.sql_type == VIRTUAL_COLUMN_TYPE) => {
+                bail!(Unsupported, "a virtual generated column as the result of a subquery")
+            }
             (SubLinkType::ExprSublink, [column]) => self.build_scalar_subquery(relation, column),
             (SubLinkType::ExprSublink, _) => bail!(Invalid, "subquery must return only one column"),
             (kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink), _) => {

@@ -6,7 +6,7 @@ use pg_query::protobuf::{Alias, JoinExpr, RangeFunction, RangeVar};
 use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Type, bail};
 
-use super::Relation;
+use super::{Relation, VirtualColumn};
 use crate::catalog::resolve_column_type;
 use crate::sql::plan::{create_column, define_column, project_plan};
 use crate::sql::scope::{NamedValue, Namespace, Range, VIRTUAL_COLUMN_TYPE};
@@ -103,6 +103,7 @@ impl Binder<'_> {
         let path = vec![descriptor.database.clone(), descriptor.namespace.clone(), descriptor.name.clone()];
         let mut range = Range { path, ..Range::default() };
         let mut definitions = Vec::new();
+        let (mut virtual_columns, mut stored_values) = (Vec::new(), Vec::new());
         let mut scanned_columns = scan.schema().columns().into_iter();
         for (position, stored) in descriptor.columns.iter().enumerate() {
             if stored.is_dropped {
@@ -111,6 +112,7 @@ impl Binder<'_> {
                     self.type_names.insert(VIRTUAL_COLUMN_TYPE, "a virtual generated column".into());
                     definitions
                         .push(define_column(&value.expression, Value::build_null(VIRTUAL_COLUMN_TYPE).expression));
+                    virtual_columns.push((value.expression.clone(), (descriptor.id, position)));
                     range.columns.push(NamedValue { name, value });
                 }
                 continue;
@@ -147,7 +149,12 @@ impl Binder<'_> {
             };
             definitions.push(define_column(&value.expression, definition));
             range.primary_key.extend(sql_type.is_primary_key.then(|| value.clone()));
+            stored_values.push(value.clone());
             range.columns.push(NamedValue { name: stored.name.clone(), value });
+        }
+        for (expression, id) in virtual_columns {
+            let column = VirtualColumn { id, primary_key: range.primary_key.clone(), inputs: stored_values.clone() };
+            self.virtual_columns.insert(expression, column);
         }
         let namespace = apply_alias(range, reference.alias.as_ref())?;
         Ok(FromItem { plan: project_plan(scan, definitions)?, namespace, ordering: Vec::new() })

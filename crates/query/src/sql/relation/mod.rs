@@ -9,6 +9,7 @@ mod select;
 mod series;
 mod set_operations;
 mod targets;
+mod virtual_columns;
 
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SortExpr, lit};
 use pg_query::protobuf::SelectStmt;
@@ -16,6 +17,7 @@ use pg_query::protobuf::SelectStmt;
 pub use self::common_tables::{CommonTable, SharedPlans};
 pub use self::correlation::remove_duplicate_matches;
 pub use self::grouping::{Aggregation, Grouping};
+pub use self::virtual_columns::VirtualColumn;
 use super::expression::resolve_unknown;
 use super::limits::check_plan_size;
 use super::plan::{create_column, define_column, has_columns, project_plan};

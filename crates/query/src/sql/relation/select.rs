@@ -5,7 +5,7 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, Operator, SortExpr, lit};
 use pg_query::protobuf::{BoolExprType, LimitOption, SelectStmt, SortBy};
 use pg_query::{Node, NodeEnum};
-use waterline_scalar::bail;
+use waterline_scalar::{Type, bail};
 
 use super::targets::Target;
 use super::{Aggregation, Relation, limit_plan};
@@ -13,7 +13,7 @@ use crate::sql::expression::{WindowSpecification, resolve_unknown};
 use crate::sql::limits::{MAX_LIST_LENGTH, check_count};
 use crate::sql::parameters::Clause;
 use crate::sql::plan::{filter_plan, has_columns, sort_plan};
-use crate::sql::scope::{Deferred, NamedValue};
+use crate::sql::scope::{Deferred, NamedValue, VIRTUAL_COLUMN_TYPE};
 use crate::sql::syntax::{expect_node, get_child};
 use crate::sql::value::{Value, combine_conditions};
 use crate::sql::{Binder, Result};
@@ -195,7 +195,14 @@ impl Binder<'_> {
             let mut aggregation = Aggregation::default();
             let old_values: Vec<_> = outputs.columns.iter().map(|column| column.value.clone()).collect();
             for column in &mut outputs.columns {
-                column.value = self.group_by_value(&mut aggregation, &resolve_unknown(column.value.clone()))?;
+                let value = resolve_unknown(column.value.clone());
+                column.value = if self.find_dependency(select, &old_values, &value).is_some() {
+                    // As text, the column is a comparable NULL.
+                    self.group_by_value(&mut aggregation, &value.relabel_as(Type::Text))?
+                        .relabel_as(VIRTUAL_COLUMN_TYPE)
+                } else {
+                    self.group_by_value(&mut aggregation, &value)?
+                };
             }
             for (value, _) in &mut outputs.order_by {
                 let Some(index) = old_values.iter().position(|old| old == value) else {

@@ -12,7 +12,7 @@ use super::{Aggregation, Relation, limit_plan};
 use crate::sql::expression::WindowSpecification;
 use crate::sql::limits::{MAX_LIST_LENGTH, check_count};
 use crate::sql::plan::{build_schema, build_values, create_column, define_column, project_plan};
-use crate::sql::scope::NamedValue;
+use crate::sql::scope::{NamedValue, VIRTUAL_COLUMN_TYPE};
 use crate::sql::syntax::expect_node;
 use crate::sql::value::Value;
 use crate::sql::{Binder, Result};
@@ -42,10 +42,18 @@ pub fn check_column_counts(left_count: usize, right_count: usize) -> Result<()> 
 impl Binder<'_> {
     /// Concatenates the operands, and groups the rows to see which operands have them.
     pub(super) fn bind_set_operation(&mut self, select: &SelectStmt) -> Result<Relation> {
-        let [left, right] = get_operands(select);
-        let left = self.bind_uncorrelated_query(left)?;
-        let right = self.bind_uncorrelated_query(right)?;
+        let [left_select, right_select] = get_operands(select);
+        let left = self.bind_uncorrelated_query(left_select)?;
+        let right = self.bind_uncorrelated_query(right_select)?;
         check_column_counts(left.columns.len(), right.columns.len())?;
+        let [left_outputs, right_outputs] =
+            [&left, &right].map(|operand| Vec::from_iter(operand.columns.iter().map(|column| column.value.clone())));
+        let find_shared_dependency = |index: usize| {
+            let dependency = self.find_dependency(left_select, &left_outputs, &left_outputs[index])?;
+            (dependency == self.find_dependency(right_select, &right_outputs, &right_outputs[index])?)
+                .then_some((index, dependency))
+        };
+        let dependencies = Vec::from_iter((0..left_outputs.len()).filter_map(find_shared_dependency));
         let mut values = Vec::new();
         let mut operand_values = [Vec::new(), Vec::new()];
         for (left, right) in left.columns.iter().zip(right.columns) {
@@ -53,6 +61,8 @@ impl Binder<'_> {
             values.push(self.collations.derive_value(create_column(&left.name), &[&pair[0], &pair[1]]));
             operand_values.iter_mut().zip(pair).for_each(|(values, value)| values.push(value.expression));
         }
+        // As text, a dependent virtual column is a comparable NULL.
+        dependencies.iter().for_each(|&(index, _)| values[index] = values[index].clone().relabel_as(Type::Text));
         let is_left = create_column("is_left");
         let mut union_columns = values.clone();
         let is_union = select.op() == SetOperation::SetopUnion;
@@ -99,6 +109,10 @@ impl Binder<'_> {
             };
             self.apply_aggregation(aggregation)?;
             self.apply_filter(conditions)?;
+        }
+        for (index, dependency) in dependencies {
+            values[index].sql_type = VIRTUAL_COLUMN_TYPE;
+            self.register_dependency(&values, &values[index], dependency);
         }
         let columns = left.columns.into_iter().zip(values).map(|(column, value)| NamedValue { value, ..column });
         Ok(Relation { plan: self.take_plan(), columns: columns.collect(), ..Relation::default() })
