@@ -3,16 +3,23 @@
 //! A session on each node imports the slot's snapshot before any DDL follows, and exports it as a snapshot of PostgreSQL.
 
 use std::cell::RefCell;
+use std::ffi::c_void;
 use std::fs;
+use std::sync::Once;
 
-use pgrx::pg_sys;
+use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
+use crate::ddl::apply::lease_checks::is_peer_session;
 use crate::ddl::peers::{self, libpq::PeerConnection};
 use crate::hooks::functions::exported_snapshot::{SNAPSHOT_DIRECTORY, has_position};
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::shared::get_state;
 
+/// That of `ProcArrayLock` in `lwlocklist.h`.
+const PROC_ARRAY_LOCK_INDEX: usize = 4;
+
+static CALLBACK_REGISTRATION: Once = Once::new();
 static HOLDER_SESSIONS: BackendLocal<RefCell<Vec<PeerConnection>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 /// Skips a node that does not respond, or on which DDL has already committed, which fails the query of `pg_class`.
@@ -22,11 +29,34 @@ pub unsafe fn hold_snapshot(name: &str) {
         SAVEPOINT probe; SELECT FROM pg_catalog.pg_class LIMIT 0; ROLLBACK TO probe; RELEASE probe;
         SELECT pg_catalog.pg_export_snapshot()"
     );
+    CALLBACK_REGISTRATION.call_once(|| pg_sys::RegisterXactCallback(Some(release_at_abort), std::ptr::null_mut()));
     HOLDER_SESSIONS.replace(peers::open_sessions(&script));
 }
 
+/// Must run at the start of each statement, which could otherwise wait for the holders.
+#[inline]
 pub fn release_snapshot() {
     HOLDER_SESSIONS.take();
+}
+
+/// Covers a statement that fails before it reaches a hook.
+#[pg_guard]
+unsafe extern "C-unwind" fn release_at_abort(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+    if event == pg_sys::XactEvent::XACT_EVENT_ABORT {
+        release_snapshot();
+    }
+}
+
+/// If this session is a holder, concurrent index builds do not wait for its transaction, which a paused creator never ends.
+/// A holder reads no table, and its snapshot still keeps the catalog's rows.
+pub unsafe fn exempt_holder_from_index_waits() {
+    if is_peer_session() {
+        let (lock, process) = (&raw mut (*pg_sys::MainLWLockArray.add(PROC_ARRAY_LOCK_INDEX)).lock, pg_sys::MyProc);
+        pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_EXCLUSIVE);
+        (*process).statusFlags |= pg_sys::PROC_IN_SAFE_IC as u8;
+        *(*pg_sys::ProcGlobal).statusFlags.add((*process).pgxactoff as usize) = (*process).statusFlags;
+        pg_sys::LWLockRelease(lock);
+    }
 }
 
 /// Returns PostgreSQL's identifier of the snapshot that a session of this node holds for `lsn`.

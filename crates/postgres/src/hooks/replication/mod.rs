@@ -81,7 +81,6 @@ unsafe extern "C-unwind" fn process_utility(
     let (statement, hook) = ((*plan).utilityStmt, NEXT_UTILITY_HOOK.get().expect("the executor has a utility hook"));
     let run_statement =
         || call_guarded!(hook(plan, text, is_read_only, context, parameters, environment, destination, completion));
-    // Any statement ends an export in PostgreSQL. This one could otherwise wait for the snapshot's sessions.
     held_snapshots::release_snapshot();
     match (*statement).type_ {
         NodeTag::T_VariableSetStmt if commands::is_command(&*statement.cast(), context) => {
