@@ -115,27 +115,49 @@ impl Table {
     }
 
     /// Returns a psql script that prints the result of `query`, which reads this table, in the text format of COPY, and then
-    /// rolls the source's open transaction back.
+    /// undoes its changes of the source's open transaction by `rollback_statement`.
     ///
     /// The planner calls the constant parts of the table's index expressions and statistics. So unless the owner can become
     /// the migration's role anyway, `query` runs in a SECURITY DEFINER function of the owner, which forbids RESET ROLE.
-    /// The view keeps the privileges and the row security of the migration's role.
-    pub fn format_read_script(&self, query: &str) -> String {
+    /// The view keeps the privileges and the row security of the migration's role. Event triggers are disabled if that role
+    /// may do so, by `session_replication_role` before PostgreSQL 17.
+    ///
+    /// If an event trigger writes this table, the result must not include that write, so the function is undone and unused.
+    /// The owner of such a table can run code in every role's DDL anyway.
+    pub fn format_read_script(&self, query: &str, rollback_statement: &str) -> String {
         format!(
             r"SELECT oid::regrole AS owner, pg_has_role(oid, current_user, 'MEMBER') AS is_owner_trusted,
                 'waterline_reader_' || pg_backend_pid() AS reader FROM pg_roles WHERE rolname = {} \gset
             \if :is_owner_trusted
-                SET TRANSACTION READ ONLY; COPY ({query}) TO STDOUT;
             \else
-                CREATE SCHEMA :reader; CREATE VIEW :reader.result AS {query};
+                DO $$ DECLARE setting text[]; BEGIN
+                    FOREACH setting SLICE 1 IN ARRAY ARRAY[['event_triggers', 'off'], ['session_replication_role', 'replica']] LOOP
+                        BEGIN
+                            PERFORM set_config(setting[1], setting[2], true);
+                            EXIT;
+                        EXCEPTION WHEN insufficient_privilege OR undefined_object THEN NULL;
+                        END;
+                    END LOOP;
+                END $$;
+                SAVEPOINT definition; CREATE SCHEMA :reader; CREATE VIEW :reader.result AS {query};
                 GRANT USAGE, CREATE ON SCHEMA :reader TO :owner; GRANT SELECT ON :reader.result TO :owner;
                 CREATE FUNCTION :reader.read_rows() RETURNS SETOF :reader.result SECURITY DEFINER
                     BEGIN ATOMIC TABLE :reader.result; END;
                 ALTER FUNCTION :reader.read_rows() OWNER TO :owner;
+                SELECT count(*) > 0 AS is_owner_trusted FROM pg_locks
+                WHERE (pid, relation) = (pg_backend_pid(), {}) AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') \gset
+                \if :is_owner_trusted
+                    ROLLBACK TO definition;
+                \endif
+            \endif
+            \if :is_owner_trusted
+                SET TRANSACTION READ ONLY; COPY ({query}) TO STDOUT;
+            \else
                 SET TRANSACTION READ ONLY; COPY (SELECT (item).* FROM (SELECT :reader.read_rows()) AS items (item)) TO STDOUT;
             \endif
-            ROLLBACK",
-            quote_literal(&self.owner_name)
+            {rollback_statement}",
+            quote_literal(&self.owner_name),
+            self.oid
         )
     }
 

@@ -122,7 +122,7 @@ impl Copier<'_> {
         let script = format!(
             "SET enable_seqscan = off; SET lc_monetary = {}; {}",
             quote_literal(settings.get_transfer_locale()),
-            table.format_read_script(&query)
+            table.format_read_script(&query, "ROLLBACK")
         );
         connection.execute_script(&settings.format_write_script(&table.owner_name)).await?;
         let producer = self.migration.source.spawn_script(&copy.snapshot.format_script(table, &script))?;

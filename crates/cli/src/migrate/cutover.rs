@@ -4,13 +4,14 @@
 //! before it drops the slot, or by comparing all rows if an earlier run has dropped it. A [`WriteLock`] keeps that true until
 //! its last step.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use waterline_migration::source::format_lsn;
 use waterline_migration::spool::Cursor;
+use waterline_migration::table::Table;
 use waterline_migration::target::Connection;
 use waterline_migration::{PermanentError, get_sqlstate};
 use waterline_types::fail_points::pause_if_enabled;
@@ -21,7 +22,7 @@ use super::preparation::REMOVE_PROGRESS_SCHEMA;
 use super::report::OBJECT_NOT_IN_PREREQUISITE_STATE;
 use super::snapshot::release_snapshots;
 use super::state::{COMMAND_LOCK, CUTOVER_FILE, Migration, PLAN_FILE};
-use super::verify::{begin_transactions, compare_tables, verify_rewritten_tables};
+use super::verify::{Difference, begin_transactions, compare_tables, verify_rewritten_tables};
 use super::worker::{ApplyGuard, start_worker, stop_worker};
 use super::write_lock::{OPEN_WRITERS_QUERY, WriteLock, create_write_error};
 
@@ -187,6 +188,14 @@ async fn cut_over_with_slot(migration: &Migration) -> Result<u64> {
     idle_timer.await;
     require_no_open_writers(migration).await?;
     let mut lock = WriteLock::acquire_lock(migration).await?;
+    if lock.has_run_ddl {
+        let statements = lock.run_without_waiters(UnpublishedState::fetch_state(migration)).await?.sequence_statements;
+        let old_statements: HashSet<_> =
+            std::mem::replace(&mut state.sequence_statements, statements).into_iter().collect();
+        for statement in state.sequence_statements.iter().filter(|&statement| !old_statements.contains(statement)) {
+            finalization.execute_script(statement).await?;
+        }
+    }
     let end_lsn = require_idle_source(migration, &guard, cursor, &mut lock).await?;
     stop_worker(migration).await?;
     pause_if_enabled("cutover_after_last_check");
@@ -199,6 +208,35 @@ async fn cut_over_with_slot(migration: &Migration) -> Result<u64> {
     Ok(end_lsn)
 }
 
+/// A read may fire event triggers, whose writes would wait for `lock` in any other session. So a source that has one is read in
+/// the lock's session, one table at a time, and `state` then gets the sequences that the triggers have advanced.
+async fn compare_locked_tables<'a>(
+    migration: &'a Migration,
+    lock: &mut WriteLock,
+    state: &mut UnpublishedState,
+) -> Result<Vec<Difference<'a>>> {
+    let (tables, connections) = (&migration.plan.tables, begin_transactions(migration, "pg_class").await?);
+    // The lock's session would also see what the triggers of its own DDL have written.
+    if lock.has_run_ddl || lock.run_script("SELECT 1 FROM pg_event_trigger WHERE evtenabled <> 'D'").await?.is_empty() {
+        let read_source = async |table: &Table, query: &str| {
+            migration.source.run_script(&format!("BEGIN; {}", table.format_read_script(query, "ROLLBACK"))).await
+        };
+        return lock.run_without_waiters(compare_tables(tables, read_source, connections)).await;
+    }
+    let shared_lock = tokio::sync::Mutex::new(&mut *lock);
+    let read_source = async |table: &Table, query: &str| {
+        let script =
+            format!("SAVEPOINT reader; {}", table.format_read_script(query, "ROLLBACK TO reader; RELEASE reader"));
+        let mut lock = shared_lock.lock().await;
+        lock.require_no_waiters().await?;
+        lock.run_script(&script).await
+    };
+    let differences = compare_tables(tables, read_source, connections).await?;
+    state.sequence_statements =
+        lock.run_without_waiters(UnpublishedState::fetch_state(migration)).await?.sequence_statements;
+    Ok(differences)
+}
+
 /// Completes a cutover that was interrupted after `lsn` and has dropped the slot. The source may have been written since.
 async fn cut_over_without_slot(migration: &Migration, lsn: u64) -> Result<u64> {
     stop_worker(migration).await?;
@@ -206,14 +244,10 @@ async fn cut_over_without_slot(migration: &Migration, lsn: u64) -> Result<u64> {
     refresh_materialized_views(migration).await?;
     require_no_open_writers(migration).await?;
     let mut lock = WriteLock::acquire_lock(migration).await?;
-    let state = UnpublishedState::fetch_state(migration).await?;
+    let mut state = UnpublishedState::fetch_state(migration).await?;
     let end_lsn = migration.source.emit_marker().await?;
-    let compare_databases = async {
-        migration.check_schema_unchanged().await?;
-        let connections = begin_transactions(migration, "pg_class").await?;
-        compare_tables(migration, &migration.plan.tables, None, connections).await
-    };
-    let differences = lock.run_without_waiters(compare_databases).await?;
+    lock.run_without_waiters(migration.check_schema_unchanged()).await?;
+    let differences = compare_locked_tables(migration, &mut lock, &mut state).await?;
     pause_if_enabled("cutover_after_comparison");
     ensure!(
         differences.is_empty(),

@@ -50,11 +50,10 @@ pub async fn begin_transactions(migration: &Migration, first_table: &str) -> Res
     try_join_all((0..migration.plan.job_count).map(&begin_transaction)).await
 }
 
-/// Without `snapshot`, it reads the source's current rows.
+/// `read_source` returns the result of a query of a table in the source.
 pub async fn compare_tables<'a>(
-    migration: &Migration,
     tables: &'a [Table],
-    snapshot: Option<&Snapshot>,
+    read_source: impl AsyncFn(&Table, &str) -> Result<String>,
     connections: Vec<Connection>,
 ) -> Result<Vec<Difference<'a>>> {
     let tables = RefCell::new(tables.iter());
@@ -63,13 +62,8 @@ pub async fn compare_tables<'a>(
         let mut differences = Vec::new();
         while let Some(table) = take_table() {
             let query = format_checksum_query(table);
-            let read_script = table.format_read_script(&query);
-            let script = match snapshot {
-                Some(snapshot) => snapshot.format_script(table, &read_script),
-                None => format!("BEGIN; {read_script}"),
-            };
             connection.execute_script(&format_role_statement(&table.owner_name)).await?;
-            let results = tokio::try_join!(migration.source.run_script(&script), connection.query_rows(&query, &[]));
+            let results = tokio::try_join!(read_source(table, &query), connection.query_rows(&query, &[]));
             let (expected, rows) =
                 results.map_err(allow_retry_after_loss).with_context(|| format!("cannot verify {}", table.name))?;
             let actual: &str = rows[0].get(0);
@@ -91,7 +85,10 @@ async fn find_differences<'a>(migration: &Migration, tables: &'a [Table]) -> Res
     guard.apply_until(snapshot.lsn).await?;
     let connections = begin_transactions(migration, "waterline_migration.lanes").await?;
     drop(guard);
-    Ok((snapshot.lsn, compare_tables(migration, tables, Some(&snapshot), connections).await?))
+    let read_source = async |table: &Table, query: &str| {
+        migration.source.run_script(&snapshot.format_script(table, &table.format_read_script(query, "ROLLBACK"))).await
+    };
+    Ok((snapshot.lsn, compare_tables(tables, read_source, connections).await?))
 }
 
 /// Fails if the rewrite of one of `tables` has changed values.

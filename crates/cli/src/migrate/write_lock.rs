@@ -34,14 +34,16 @@ pub fn create_write_error(evidence: impl std::fmt::Display) -> PermanentError {
 
 /// The idle timeout releases the lock of an unreachable client. PostgreSQL cancels a conflicting autovacuum after
 /// `deadlock_timeout`. An owner that has revoked its own privileges has one again until its table is locked.
+/// The script prints something only in that case.
 fn format_lock_script(migration: &Migration) -> String {
     let oids = Vec::from_iter(migration.plan.tables.iter().map(|table| table.oid));
     format!(
         r"{DISABLE_TRANSACTION_TIMEOUT}SET idle_in_transaction_session_timeout = '5min';
         SELECT setting::bigint + 2000 AS lock_timeout_ms FROM pg_settings WHERE name = 'deadlock_timeout' \gset
+        SELECT 'UPDATE, DELETE, TRUNCATE' || CASE WHEN :SERVER_VERSION_NUM >= 170000 THEN ', MAINTAIN' ELSE '' END AS privileges \gset
         SET lock_timeout = :lock_timeout_ms; BEGIN;
-        SELECT format(CASE WHEN has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE') THEN 'LOCK ONLY %s IN SHARE MODE'
-            ELSE 'GRANT TRUNCATE ON %s TO %s; LOCK ONLY %1$s IN SHARE MODE; REVOKE TRUNCATE ON %1$s FROM %2$s' END,
+        SELECT format(CASE WHEN has_table_privilege(oid, :'privileges') THEN 'LOCK ONLY %s IN SHARE MODE'
+            ELSE 'GRANT TRUNCATE ON %s TO %s; LOCK ONLY %1$s IN SHARE MODE; REVOKE TRUNCATE ON %1$s FROM %2$s; SELECT 1' END,
             oid::regclass, relowner::regrole)
         FROM pg_class WHERE oid = ANY (ARRAY{oids:?}::oid[]) ORDER BY oid \gexec"
     )
@@ -51,15 +53,19 @@ fn format_lock_script(migration: &Migration) -> String {
 pub struct WriteLock {
     client: Child,
     output_lines: Lines<BufReader<ChildStdout>>,
+    /// The acquisition has run GRANT and REVOKE, whose event triggers may have advanced sequences.
+    pub has_run_ddl: bool,
 }
 
 impl WriteLock {
     pub async fn acquire_lock(migration: &Migration) -> Result<Self> {
         let mut client = spawn_dependent_process(migration.source.create_psql_command("").stdin(Stdio::piped()))?;
         let output_lines = BufReader::new(client.stdout.take().expect("the output is a pipe")).lines();
-        let mut lock = Self { client, output_lines };
+        let mut lock = Self { client, output_lines, has_run_ddl: false };
         let result = lock.run_script(&format_lock_script(migration)).await;
-        result.context("cannot lock the source's tables; end the transactions that write, lock or vacuum them")?;
+        let output =
+            result.context("cannot lock the source's tables; end the transactions that write, lock or vacuum them")?;
+        lock.has_run_ddl = !output.is_empty();
         Ok(lock)
     }
 
