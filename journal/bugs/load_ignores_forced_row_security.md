@@ -6,4 +6,4 @@
 - **Fix:** The exemption has its own setting, which `load` does not set. In `migrate` it still covers the queries of a check's or generated column's function, whose tables may be incompletely copied anyway.
 - **Cost:** As with COPY, an owner that is subject to row security cannot load its table.
 - **Tests:** `tests/operations/regressions/test_load_ignores_forced_row_security.py`.
-- **Still open:** After the copy, `migrate` stored 99 in a generated column where the source has 10, and the cutover succeeded. The column's function reads a table with a forced policy (`tests/operations/regressions/test_migration_ignores_forced_row_security.py`).
+- **Still open:** [migration_ignores_forced_row_security](migration_ignores_forced_row_security.md).

@@ -6,4 +6,4 @@
 - **Fix:** The session that reads the settings overrides it by SET, so `reset_val` has the server's value. The owner's own value takes precedence, as in `load`. The report warns of a difference.
 - **Cost:** If the migration's role has its own value and may not read the configuration files, the server's is assumed to be the default.
 - **Tests:** `tests/operations/regressions/test_migration_ignores_server_search_path.py`.
-- **Still open:** A custom setting of the source's server is not applied: a generated column with a fallback value became 5 instead of 20, and the cutover succeeded. One of ALTER DATABASE is applied to the rows, but not to the schema's restore, so a call with only constant arguments is refused. A call with a column as its argument migrated correctly (`tests/operations/regressions/test_migration_ignores_custom_settings.py`).
+- **Still open:** [migration_ignores_custom_settings](migration_ignores_custom_settings.md).

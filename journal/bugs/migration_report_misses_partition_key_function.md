@@ -6,4 +6,4 @@
 - **Fix:** It does, and also the functions of statistics, which the source's planner calls as the owner. What a function's body needs is still found only by the copy.
 - **Cost:** Such a table needs a GRANT. Granting it for the migration's duration would let the owner call a SECURITY DEFINER function that it may not.
 - **Tests:** `tests/operations/regressions/test_migration_report_misses_partition_key_function.py`.
-- **Still open:** If a check's function calls one that the owner may not execute, the report passes, and the copy fails after the slot's creation (`tests/operations/regressions/test_migration_report_misses_nested_privilege.py`).
+- **Still open:** [migration_report_misses_nested_privilege](migration_report_misses_nested_privilege.md).

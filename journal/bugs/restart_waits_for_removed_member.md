@@ -6,4 +6,4 @@
 - **Fix:** The leader appends an empty entry at its next tick after a change of the members has committed. If all members stop before that entry is on their disks, the election still needs the removed node or the override.
 - **Cost:** One entry for each change.
 - **Tests:** `tests/log/regressions/test_restart_waits_for_removed_member.py`.
-- **Still open:** Members that stop 10 ms after the leader proposes the removal elected no leader in 60 s. With 1 s they elect one. The test cannot tell whether the removal had committed (`tests/log/regressions/test_restart_during_removal_needs_removed_member.py`).
+- **Still open:** [restart_during_removal_needs_removed_member](restart_during_removal_needs_removed_member.md).
