@@ -35,3 +35,8 @@ Both failed in one full run, within the same 10 s, while the stress test's probe
 
 With that reader, `test_single_faults_of_other_roles_keep_the_promises[query]` once saw no COPY with background checks for 60 s, at a load average of 190. Ten other fault tests passed.
 The cause was not found; starvation is likely. The existing fault tests therefore keep their workload, and the reader has a test of its own.
+
+## Descriptors above 1023
+
+`test_pipeline_resumes_behind_hidden_setting.py` failed in a full run with "filedescriptor out of range in select()". Its pytest process had 1,572 open descriptors, mostly
+event descriptors and sockets of earlier tests; their owner was not identified. Every use of `select.select` is now `wait_for_readable`, which polls.

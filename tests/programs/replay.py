@@ -1,12 +1,12 @@
 """Executes a history's requests on stock PostgreSQL, from breakpoint to breakpoint, in an order that a caller picks."""
 
-import select
 from dataclasses import dataclass, field, replace
 from enum import Enum, IntEnum, auto
 from pathlib import Path
 
 from psycopg.conninfo import make_conninfo
 
+from harness.polling import wait_for_readable
 from harness.wire import build_query
 from programs.model import Program, Request, Session, Statement, render_sql
 from programs.schema import format_schema_creation
@@ -124,7 +124,7 @@ class Replay:
         """Cancels the backends' requests, rolls their transactions back and releases their locks."""
         while active := {backend.connection: backend for backend in backends if backend.status != Status.IDLE}:
             self.controller.run_query("SELECT " + ", ".join(f"pg_cancel_backend({item.pid})" for item in active))
-            while active and (readable := select.select(list(active), [], [], 0.05)[0]):
+            while active and (readable := wait_for_readable(active, 0.05)):
                 for connection in readable:
                     if any(message[0] == "Z" for message in connection.receive_messages()):
                         active.pop(connection).status = Status.IDLE
@@ -164,12 +164,12 @@ class Replay:
     def wait_for_backends(self) -> None:
         """Returns when every backend is idle, at a breakpoint, or blocked by another backend."""
         while running := {backend.connection: backend for backend in self.backends if backend.status == Status.RUNNING}:
-            readable = select.select(list(running), [], [], POLL_INTERVAL_SECONDS)[0]
+            readable = wait_for_readable(running, POLL_INTERVAL_SECONDS)
             if not readable:
                 # Each backend is tested twice, because one can wake another just before it blocks.
                 tests = [f"NOT pg_blocking_pids({item.pid}) <@ ARRAY[{self.controller.pid}]" for item in running] * 2
                 is_blocked = self.controller.run_query(f"SELECT {' AND '.join(tests)}") == ["t"]
-                if is_blocked and not select.select(list(running), [], [], 0)[0]:
+                if is_blocked and not wait_for_readable(running, 0):
                     return
             for connection in readable:
                 for message in connection.receive_messages():

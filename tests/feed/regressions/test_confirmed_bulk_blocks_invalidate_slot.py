@@ -1,10 +1,11 @@
 """A slot whose consumer confirms every position at once must survive a bulk statement on an unpublished table."""
 
-import select
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+
+from harness.polling import wait_for_readable
 
 # A slot may lag by a quarter of this. The statement logs about 160 MB in blocks of 256 KiB.
 SETTINGS = {"log.disk_budget": "512MiB"}
@@ -17,7 +18,7 @@ START_COMMAND = b"START_REPLICATION SLOT feed LOGICAL 0/0 (proto_version '1', pu
 def confirm_keepalives(consumer: psycopg.Connection) -> None:
     """Waits up to 0.1 s for messages, and confirms the position of each keepalive."""
     connection = consumer.pgconn
-    select.select([connection.socket], [], [], 0.1)
+    wait_for_readable([connection.socket], 0.1)
     connection.consume_input()
     while (message := connection.get_copy_data(1))[0] > 0:
         if message[1][:1] == b"k":

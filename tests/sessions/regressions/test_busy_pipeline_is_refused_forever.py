@@ -1,6 +1,5 @@
 """A connection that keeps sending independent statements recovers from one timeout in the gateway's queue."""
 
-import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -10,6 +9,7 @@ from threading import Event
 import pytest
 
 from harness import Cluster, wire
+from harness.polling import wait_for_readable
 from harness.sessions import KEEP_BACKEND
 from harness.wire import WireClient, build_query
 
@@ -53,7 +53,7 @@ def run_pipeline(
 
         sending = executor.submit(send_statements)
         try:
-            select.select([client.socket], [], [], MAX_OVERLOAD_SECONDS)
+            wait_for_readable([client.socket], MAX_OVERLOAD_SECONDS)
             reading = executor.submit(read_replies)
             for holder in holders:
                 holder.exchange_messages(build_query("COMMIT"))
