@@ -1,5 +1,7 @@
 # What the bug fixes since 39505730 cost in speed
 
+## Up to 1e29d996
+
 Release builds of 39505730 and 1e29d996 alternated three times, alone on one machine of 32 cores that also ran the clients. The order
 workload ran in a closed loop on a million orders, for 6 s with 128 or 512 clients and for 2 s with one. `bench.reports --orders 500000
 --runs 5` followed. The invariants held in every run. Rates are transactions a second, and the ratio is that of the medians.
@@ -23,3 +25,44 @@ short, and 1e29d996 waited longer for the host in each pair, so that cost is nei
 p99 is in the interactive form with one client, from 5.4 to 6.3 ms.
 
 This does not measure DDL, loads or migrations. The entries in `journal/bugs` state those costs.
+
+## Up to 9333af12
+
+Release installs of 39505730 and 9333af12, 116 commits later, alternated three times without a warm-up run, 39505730 first, alone on one
+virtual machine of 32 AMD EPYC cores that also ran the clients. Each run loaded a million orders into a new local cluster with one compute
+node. `pgbench` ran each form in a closed loop, for 5 s with 128 or 512 clients and for 2 s with one, after 3 s that are not counted. Rates
+are estimated from a 20% sample of the transactions. "p99 limit" is the first open-loop rate, of 85, 70, 55, 40 and 25% of the run's highest
+closed-loop rate, at which the p99 without refunds was at most 20 ms over 7 s. `bench.reports --orders 500000 --runs 5` followed. In every
+run the invariants held, and every report was offloaded and matched DuckDB. The table has all runs, in order.
+
+| Form, clients | 39505730 | 9333af12 | Ratio |
+|---|---|---|---|
+| Function, 1 | 447, 617, 588 | 559, 462, 469 | 0.80 |
+| Function, 128 | 37,666, 33,861, 31,571 | 37,835, 40,048, 31,301 | 1.12 |
+| Function, 512 | 62,314, 57,841, 59,727 | 57,474, 60,931, 53,614 | 0.96 |
+| Function, p99 limit | 53,294, 40,144, 50,752 | 48,809, 42,625, 29,480 | 0.84 |
+| Interactive, 1 | 336, 229, 406 | 330, 370, 348 | 1.04 |
+| Interactive, 128 | 19,705, 13,589, 17,891 | 18,008, 19,836, 11,635 | 1.01 |
+| Interactive, 512 | 25,262, 19,684, 26,748 | 27,012, 25,454, 18,194 | 1.01 |
+| Interactive, p99 limit | 21,106, 7,774, 18,741 | 18,999, 21,648, 10,095 | 1.01 |
+| Read, 1 | 2,700, 2,297, 3,135 | 2,760, 2,721, 2,812 | 1.02 |
+| Read, 128 | 136,195, 143,321, 174,988 | 144,634, 152,727, 144,953 | 1.01 |
+| Read, 512 | 426,807, 414,639, 483,422 | 407,298, 456,687, 411,778 | 0.96 |
+| Five reports, total ms | 112, 113, 99 | 101, 105, 104 | 0.93 |
+| Five reports in DuckDB on local files, total ms | 238, 238, 205 | 209, 208, 193 | 0.87 |
+| Time that the CPUs waited for the host, s | 16, 219, 36 | 33, 12, 233 | 0.92 |
+
+No cost and no gain is established: the ranges overlap in every row. The host disturbed one run of each commit, the second of 39505730 and
+the third of 9333af12, whose CPUs waited at least six times as long as in any other run.
+
+These costs are not excluded:
+
+- The function form's median is 16% lower at the p99 limit and 4% lower with 512 clients. In both rows, the slower run of each pair is the
+  one that waited longer for the host, and one step of the search moves the rate at the p99 limit by 18% or more. With 512 clients the median
+  is just below the range of 39505730, and it was also lower in the first comparison, by 12%.
+- The function form's median with one client is 20% lower, which the waits do not explain. It is inside the range of 39505730, each figure
+  rests on about 200 sampled transactions, and the first comparison gave 0.99.
+- The median of reads with 512 clients is 4% lower, just below the range of 39505730. The first comparison gave 0.95.
+
+The reports' 7% is no evidence of a gain, because DuckDB on local files, which runs no code of Waterline, took 13% less time in the same
+runs. This comparison does not measure DDL, loads or migrations either, and it recorded no latencies of the order workload.
