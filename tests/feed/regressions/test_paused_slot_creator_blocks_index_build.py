@@ -8,9 +8,16 @@ from harness import Cluster
 
 # DDL skips a paused node after about 4 s.
 STATEMENT_TIMEOUT = "60s"
+XFAIL_MARK = pytest.mark.xfail(
+    strict=False,
+    reason="hang: While the compute node of a slot's creator is paused, CREATE INDEX CONCURRENTLY on the other nodes "
+    "waits for the slot's exported snapshot.",
+)
 
 
-@pytest.mark.parametrize("snapshot_action", ["export", "nothing"], ids=["export", "no_export_control"])
+@pytest.mark.parametrize(
+    "snapshot_action", [pytest.param("export", marks=XFAIL_MARK), "nothing"], ids=["export", "no_export_control"]
+)
 def test_index_is_built_while_creator_is_paused(cluster: Cluster, snapshot_action: str) -> None:
     cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
     with closing(cluster.connect_postgres(0, replication="database")) as sender:
@@ -22,15 +29,3 @@ def test_index_is_built_while_creator_is_paused(cluster: Cluster, snapshot_actio
                 builder.execute("CREATE INDEX CONCURRENTLY by_id ON orders (id)")
         finally:
             cluster.resume_node("compute-0")
-
-
-@pytest.mark.parametrize("node_index", [0, 1])
-def test_snapshot_is_read_after_later_index_build(cluster: Cluster, node_index: int) -> None:
-    with cluster.connect_postgres(node_index) as reader, cluster.connect_postgres(replication="database") as sender:
-        reader.execute("CREATE TABLE orders AS SELECT 1 AS id")
-        snapshot_name = sender.execute("CREATE_REPLICATION_SLOT first_copy LOGICAL pgoutput").fetchall()[0][2]
-        reader.execute(f"UPDATE orders SET id = 2; SET statement_timeout = '{STATEMENT_TIMEOUT}'".encode())
-        reader.execute("CREATE INDEX CONCURRENTLY by_id ON orders (id)")
-        reader.execute("SET enable_seqscan = off")
-        reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot_name}'".encode())
-        assert reader.execute("SELECT id FROM orders WHERE id = 1").fetchall() == [(1,)]

@@ -4,7 +4,6 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness import POSTGRES_BIN_DIRECTORY, Cluster, wait_until
 from harness.stock_postgres import run_stock_postgres
@@ -45,12 +44,6 @@ def check_dump(url: str, name: str, statement: str) -> None:
     assert f"CREATE UNIQUE INDEX {name}_by_email ON" in dump.stdout
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="lost data: REINDEX CONCURRENTLY does not wait for a slot's exported snapshot, so a later `pg_dump` at that "
-    "snapshot omits the rebuilt index, even a unique one, without an error.",
-)
 def test_dump_has_rebuilt_index(shared_cluster: Cluster) -> None:
     check_dump(shared_cluster.get_postgres_url(), "rebuilt", "REINDEX TABLE CONCURRENTLY {}")
 

@@ -10,14 +10,10 @@ use std::sync::Once;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-use crate::ddl::apply::lease_checks::is_peer_session;
 use crate::ddl::peers::{self, libpq::PeerConnection};
 use crate::hooks::functions::exported_snapshot::{SNAPSHOT_DIRECTORY, has_position};
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::shared::get_state;
-
-/// That of `ProcArrayLock` in `lwlocklist.h`.
-const PROC_ARRAY_LOCK_INDEX: usize = 4;
 
 static CALLBACK_REGISTRATION: Once = Once::new();
 static HOLDER_SESSIONS: BackendLocal<RefCell<Vec<PeerConnection>>> = BackendLocal::new(RefCell::new(Vec::new()));
@@ -44,18 +40,6 @@ pub fn release_snapshot() {
 unsafe extern "C-unwind" fn release_at_abort(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
     if event == pg_sys::XactEvent::XACT_EVENT_ABORT {
         release_snapshot();
-    }
-}
-
-/// If this session is a holder, concurrent index builds do not wait for its transaction, which a paused creator never ends.
-/// A holder reads no table, and its snapshot still keeps the catalog's rows.
-pub unsafe fn exempt_holder_from_index_waits() {
-    if is_peer_session() {
-        let (lock, process) = (&raw mut (*pg_sys::MainLWLockArray.add(PROC_ARRAY_LOCK_INDEX)).lock, pg_sys::MyProc);
-        pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_EXCLUSIVE);
-        (*process).statusFlags |= pg_sys::PROC_IN_SAFE_IC as u8;
-        *(*pg_sys::ProcGlobal).statusFlags.add((*process).pgxactoff as usize) = (*process).statusFlags;
-        pg_sys::LWLockRelease(lock);
     }
 }
 

@@ -11,7 +11,7 @@ use waterline_ipc::block_on;
 use waterline_transaction::{LockMode, ReadPosition, WaitPolicy};
 use waterline_types::{Lsn, Result};
 
-use super::held_snapshots::{exempt_holder_from_index_waits, find_held_snapshot, release_snapshot};
+use super::held_snapshots::{find_held_snapshot, release_snapshot};
 use crate::ddl::statistics::are_statistics;
 use crate::pg::error::Report;
 use crate::pg::ffi::{call_guarded, iter_pointers};
@@ -106,7 +106,6 @@ pub unsafe fn find_slot_snapshot(identifier: &str) -> Option<(Lsn, Option<String
     let (position, signature) = suffix.split_once('-').unwrap_or((suffix, ""));
     let lsn = Lsn(position.parse().ok()?);
     require_new_snapshot_transaction("SET TRANSACTION SNAPSHOT");
-    exempt_holder_from_index_waits();
     let is_authorized = pg_sys::has_rolreplication(pg_sys::GetUserId())
         || store::run_separately(fetch_signing_key).is_some_and(|key| {
             let expected = compute_signature(lsn, &key);
