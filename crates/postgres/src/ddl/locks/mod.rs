@@ -122,7 +122,7 @@ impl HeldLock {
     }
 
     /// Returns a lock that waits for the current writers of every table of this database, and blocks nobody. It skips a holder
-    /// of ROW EXCLUSIVE that has written no row.
+    /// that has written no row and changes no catalog.
     pub unsafe fn for_database_barrier() -> Self {
         Self::for_barrier(pg_sys::Oid::INVALID).with_mode(pg_sys::ShareLock)
     }
@@ -184,12 +184,8 @@ impl HeldLock {
         let list_holders = |tag: pg_sys::LOCKTAG| {
             let mut holders = list_conflicting_transactions(&tag, self.mode);
             if self.is_database_barrier() {
-                // The session of another node's DDL holds its locks until this node has applied it.
-                let ddl_holders = list_conflicting_transactions(&tag, pg_sys::ShareUpdateExclusiveLock);
-                holders.retain(|&holder| {
-                    write_marks::has_mark(holder)
-                        || ddl_holders.iter().any(|other| other.procNumber == holder.procNumber)
-                });
+                let ddl_holders = list_ddl_transactions(&tag);
+                holders.retain(|&holder| write_marks::has_mark(holder) || ddl_holders.contains(&holder.procNumber));
             }
             holders
         };
@@ -244,6 +240,22 @@ unsafe fn list_conflicting_transactions(tag: &pg_sys::LOCKTAG, mode: u32) -> Vec
     let holders = std::slice::from_raw_parts(array, holder_count as usize).to_vec();
     pg_sys::pfree(array.cast());
     holders
+}
+
+/// Returns the numbers of the processes that hold `tag` in a mode of DDL, except those that have only locked it so far.
+unsafe fn list_ddl_transactions(tag: &pg_sys::LOCKTAG) -> Vec<pg_sys::ProcNumber> {
+    let list_holders = |tag, mode| list_conflicting_transactions(tag, mode).into_iter().map(|holder| holder.procNumber);
+    // A process that applies a history entry has `APPLY_LOCK` before its first change, and TRUNCATE reads the publications under
+    // ACCESS EXCLUSIVE before it gets a transaction id.
+    let apply_tag = APPLY_LOCK.to_tag();
+    let pending_writers: Vec<_> =
+        list_holders(&apply_tag, APPLY_LOCK.mode).chain(list_holders(tag, pg_sys::AccessShareLock)).collect();
+    let has_transaction_id = |number: pg_sys::ProcNumber| {
+        (&raw const (*(*pg_sys::ProcGlobal).allProcs.add(number as usize)).xid).read_volatile()
+            != pg_sys::InvalidTransactionId
+    };
+    let holders = list_holders(tag, pg_sys::ShareUpdateExclusiveLock);
+    holders.filter(|&number| has_transaction_id(number) || pending_writers.contains(&number)).collect()
 }
 
 unsafe fn list_dml_locks() -> Vec<HeldLock> {
