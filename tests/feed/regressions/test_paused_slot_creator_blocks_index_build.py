@@ -4,20 +4,14 @@ from contextlib import closing
 
 import pytest
 
+from feed.regressions.test_slot_snapshot_sees_current_catalog import create_held_slot, dump_database
 from harness import Cluster
 
 # DDL skips a paused node after about 4 s.
 STATEMENT_TIMEOUT = "60s"
-XFAIL_MARK = pytest.mark.xfail(
-    strict=False,
-    reason="hang: While the compute node of a slot's creator is paused, CREATE INDEX CONCURRENTLY on the other nodes "
-    "waits for the slot's exported snapshot.",
-)
 
 
-@pytest.mark.parametrize(
-    "snapshot_action", [pytest.param("export", marks=XFAIL_MARK), "nothing"], ids=["export", "no_export_control"]
-)
+@pytest.mark.parametrize("snapshot_action", ["export", "nothing"], ids=["export", "no_export_control"])
 def test_index_is_built_while_creator_is_paused(cluster: Cluster, snapshot_action: str) -> None:
     cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
     with closing(cluster.connect_postgres(0, replication="database")) as sender:
@@ -29,3 +23,21 @@ def test_index_is_built_while_creator_is_paused(cluster: Cluster, snapshot_actio
                 builder.execute("CREATE INDEX CONCURRENTLY by_id ON orders (id)")
         finally:
             cluster.resume_node("compute-0")
+
+
+def test_later_dump_omits_no_rebuilt_index(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE orders (id int); CREATE INDEX by_id ON orders (id)")
+    expected_dump = dump_database(cluster.get_postgres_url())
+    assert expected_dump
+    with closing(cluster.connect_postgres(0, replication="database")) as sender:
+        snapshot_name = create_held_slot(sender, cluster.get_postgres_url(1))
+        cluster.pause_node("compute-0")
+        try:
+            with cluster.connect_postgres(1) as builder:
+                builder.execute(f"SET statement_timeout = '{STATEMENT_TIMEOUT}'")
+                builder.execute("REINDEX INDEX CONCURRENTLY by_id")
+        finally:
+            cluster.resume_node("compute-0")
+        for node_index in 0, 1:
+            dump = dump_database(cluster.get_postgres_url(node_index), f"--snapshot={snapshot_name}")
+            assert dump in (None, expected_dump)

@@ -130,6 +130,11 @@ pub enum PeerRequest {
     },
     /// Fails unless the node has taken all its table locks in storage since it started. Needs cluster version 5.
     CheckLocksAreStored,
+    /// Ends the session if `token` is released during its transaction. It replaces `Begin` in a session that holds no lock for
+    /// the sender. Needs cluster version 5.
+    WatchToken {
+        token: u64,
+    },
 }
 
 const fn build_lock_request(locks: Vec<HeldLock>) -> PeerRequest {
@@ -202,7 +207,7 @@ unsafe fn run_session_wait<T>(wait: impl FnOnce() -> T) -> T {
     result
 }
 
-fn build_query(request: &PeerRequest) -> String {
+pub fn build_query(request: &PeerRequest) -> String {
     let payload = postcard::to_stdvec(request).expect("a request is serializable");
     let digits: String = payload.iter().map(|byte| format!("{byte:02x}")).collect();
     format!("SELECT waterline.serve_peer(pg_catalog.decode('{digits}', 'hex'))")

@@ -126,11 +126,17 @@ pub fn hash_name(name: &str) -> u32 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(name) as u32
 }
 
-/// Records that the current transaction holds locks for the process `client_pid` of the node `name`.
-pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32, token: u64) {
+/// Makes the launcher terminate this session if `token` is released before `end_peer_transaction`.
+pub unsafe fn register_token(token: u64) -> &'static PeerTransaction {
     let entry = &get_peer_transactions()[pg_sys::MyProcNumber as usize];
     entry.pid.store(pg_sys::MyProcPid, Ordering::SeqCst);
     entry.token.store(token, Ordering::SeqCst);
+    entry
+}
+
+/// Records that the current transaction holds locks for the process `client_pid` of the node `name`.
+pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32, token: u64) {
+    let entry = register_token(token);
     entry.client_pid.store(client_pid, Ordering::SeqCst);
     entry.node_name_hash.store(hash_name(name), Ordering::SeqCst);
 }

@@ -23,6 +23,7 @@ static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false)
 static IS_PREPARED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_COMMITTED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_WRITTEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static IS_WATCHING_TOKEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn is_serving() -> bool {
     IS_SERVING.get()
@@ -106,6 +107,10 @@ unsafe fn serve_request(request: PeerRequest) {
         }
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
         PeerRequest::ExtendWait { token, timeout } => wait_deadline::extend_wait(token, timeout),
+        PeerRequest::WatchToken { token } => {
+            nodes::register_token(token);
+            IS_WATCHING_TOKEN.set(true);
+        }
     }
 }
 
@@ -122,6 +127,9 @@ pub unsafe fn end_transaction(is_committed: bool) {
         }
         IS_ENTRY_WRITTEN.set(false);
         apply::temporary_dependents::clear_requests();
+        nodes::end_peer_transaction();
+    }
+    if IS_WATCHING_TOKEN.take() {
         nodes::end_peer_transaction();
     }
 }

@@ -14,7 +14,7 @@ use super::slots::{OwnedSlot, PLUGIN_NAME, check_privilege, refuse_two_phase, ru
 use super::snapshots::{self, require_new_snapshot_transaction};
 use super::stream;
 use super::wire::{WalPosition, send_row};
-use crate::ddl::peers::nodes;
+use crate::ddl::peers::{liveness, nodes};
 use crate::pg::error::{OrRaise, raise_unsupported};
 use crate::pg::ffi::{call_guarded, iter_pointers};
 use crate::pg::local::BackendLocal;
@@ -22,7 +22,7 @@ use crate::transaction::catalog::store::Storage;
 use crate::transaction::catalog::to_string;
 use crate::transaction::{self, snapshot};
 
-/// Keeps the last exported snapshot readable until the next command.
+/// Keeps the last exported snapshot readable until the next command, and locks the token of its holders.
 static SNAPSHOT_LEASE: BackendLocal<RefCell<Option<Storage>>> = BackendLocal::new(RefCell::new(None));
 
 unsafe extern "C-unwind" {
@@ -114,14 +114,17 @@ unsafe fn create_slot(command: &pg_sys::CreateReplicationSlotCmd) {
         pg_sys::ResetPlanCache();
         snapshot::import_position(lsn);
     }
+    let mut token = None;
     let snapshot_name = (snapshot_action == "export").then(|| {
         let mut storage = transaction::connect().or_raise();
         block_on(storage.lease_history(lsn)).or_raise();
+        // The signing key exists from cluster version 5, which `WatchToken` needs.
+        token = signing_key.map(|_| liveness::lock_new_token(&mut storage).or_raise());
         SNAPSHOT_LEASE.replace(Some(storage));
         snapshots::format_snapshot_name(lsn, signing_key)
     });
     run_uncancelable(|| {
-        snapshot_name.iter().for_each(|name| hold_snapshot(name));
+        snapshot_name.iter().for_each(|name| hold_snapshot(name, token));
         slot.release_slot();
     });
     send_row(&[

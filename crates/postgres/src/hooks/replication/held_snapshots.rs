@@ -1,6 +1,7 @@
 //! Keeps the catalog of a slot's position readable on every node, until the next statement of the slot's creator.
 //!
 //! A session on each node imports the slot's snapshot before any DDL follows, and exports it as a snapshot of PostgreSQL.
+//! Concurrent index builds wait for these sessions, so they also end when the creator's node loses its `liveness` token.
 
 use std::cell::RefCell;
 use std::ffi::c_void;
@@ -10,8 +11,9 @@ use std::sync::Once;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-use crate::ddl::peers::{self, libpq::PeerConnection};
+use crate::ddl::peers::{self, PeerRequest, libpq::PeerConnection, liveness};
 use crate::hooks::functions::exported_snapshot::{SNAPSHOT_DIRECTORY, has_position};
+use crate::pg::error::OrRaise;
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::shared::get_state;
 
@@ -19,9 +21,11 @@ static CALLBACK_REGISTRATION: Once = Once::new();
 static HOLDER_SESSIONS: BackendLocal<RefCell<Vec<PeerConnection>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 /// Skips a node that does not respond, or on which DDL has already committed, which fails the query of `pg_class`.
-pub unsafe fn hold_snapshot(name: &str) {
+/// `token` is `None` before cluster version 5.
+pub unsafe fn hold_snapshot(name: &str, token: Option<u64>) {
+    let watch_query = token.map(|token| peers::build_query(&PeerRequest::WatchToken { token })).unwrap_or_default();
     let script = format!(
-        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}';
+        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}'; {watch_query};
         SAVEPOINT probe; SELECT FROM pg_catalog.pg_class LIMIT 0; ROLLBACK TO probe; RELEASE probe;
         SELECT pg_catalog.pg_export_snapshot()"
     );
@@ -52,6 +56,8 @@ pub unsafe fn find_held_snapshot(lsn: Lsn) -> Option<String> {
             && exporter.is_some_and(|exporter| {
                 exporter.databaseId == pg_sys::MyDatabaseId
                     && exporter.roleId.to_u32() == get_state().get_peer_role_oid()
+                    // Another node may already have ended its holder, and replaced an index.
+                    && !liveness::is_orphaned(exporter.pid).or_raise()
             })
     };
     let mut files = fs::read_dir(SNAPSHOT_DIRECTORY).ok()?.flatten();

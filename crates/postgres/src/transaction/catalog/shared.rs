@@ -52,7 +52,7 @@ pub struct SharedState {
     pub cluster_id: AtomicU64,
 }
 
-/// A local session that holds locks for a transaction of another node.
+/// A local session that holds locks for a transaction of another node, or the snapshot of a slot.
 pub struct PeerTransaction {
     /// 0 if the entry is free.
     pub pid: AtomicI32,
