@@ -1,20 +1,16 @@
 """A concurrent index build waits for the commits of the writers that it has readmitted on its own node."""
 
-import pytest
-
 from ddl.regressions.test_slow_commit_gets_node_skipped import count_row_locks
 from harness import Cluster, wait_until
 from harness.sessions import get_summary, open_sessions
 
-XFAIL_REASON = (
-    "other: CREATE INDEX CONCURRENTLY that has waited over 4 s for another node's writer fails with 40001 and leaves "
-    "an invalid index, if a commit of its own node is slow at that moment."
+# The build waits for the transaction of a writer without a table lock only while its own node's writers are admitted.
+BARRIER_QUERY = (
+    "SELECT 1 FROM pg_locks WHERE locktype = 'virtualxid' AND NOT granted AND {} = ANY (pg_blocking_pids(pid))"
 )
-SHARE_LOCK_QUERY = "SELECT 1 FROM pg_locks WHERE locktype = 'relation' AND mode = 'ShareLock' AND granted"
 READ_DELAY = {"action": "delay_reply", "methods": ["GET"], "key_contains": "/data/", "delay_ms": 3000, "count": 1}
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_build_waits_for_deferred_commit(cluster: Cluster) -> None:
     with open_sessions(cluster, 0, 0, 1, 1) as (migration, local_writer, early_writer, long_writer):
         migration.run_checked("CREATE TABLE orders (id int PRIMARY KEY, total int)")
@@ -25,8 +21,8 @@ def test_build_waits_for_deferred_commit(cluster: Cluster) -> None:
         build = migration.start_blocked("CREATE INDEX CONCURRENTLY ON orders (total)")
         long_writer.run_checked("BEGIN; INSERT INTO orders VALUES (2)")
         early_writer.run_checked("COMMIT")
-        wait_until(lambda: cluster.query(SHARE_LOCK_QUERY), "the exclusion of local writers", 60)
-        wait_until(lambda: not cluster.query(SHARE_LOCK_QUERY), "the readmission of local writers", 60)
+        barrier_query = BARRIER_QUERY.format(long_writer.pid)
+        wait_until(lambda: early_writer.run(barrier_query).startswith("1"), "the readmission of local writers", 60)
         cluster.tier(evict=True)
         cluster.set_object_store_faults({"rules": [READ_DELAY]})
         lock_count = count_row_locks(cluster)

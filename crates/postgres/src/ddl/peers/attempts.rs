@@ -12,7 +12,7 @@ use crate::access::index::writer_exclusion;
 use crate::ddl::locks::HeldLock;
 use crate::ddl::statements::{concurrent_index, remote_dependents};
 use crate::transaction::catalog::shared::get_state;
-use crate::transaction::is_interrupted;
+use crate::transaction::{is_interrupted, wait_for_deferred_commits};
 
 /// A request that is not extended for this long leaves the queue and is sent again, which lets the requests behind it pass.
 const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -54,6 +54,8 @@ pub(super) unsafe fn try_lock_nodes(request: &PeerRequest, timeout: Option<Durat
                 let remaining_time = deadline.map(|_| get_remaining_time(deadline));
                 try_locking_request(&barrier_request, remaining_time, Some(&refusal.node_name))?;
                 writer_exclusion::exclude_local_writers(table.into());
+                // The readmitted writers have released their table locks, but their commits may still be running.
+                wait_for_deferred_commits();
             }
             result => return result,
         }
