@@ -1,18 +1,17 @@
 """A LANGUAGE internal alias of `pg_sequence_last_value` returns the result of that function."""
 
-import pytest
-
 from harness import Cluster
 from harness.oracle import Oracle
 
-XFAIL_REASON = "other: A LANGUAGE internal alias of `pg_sequence_last_value` fails with XX000."
 
-
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=True)
 def test_alias_returns_last_value(cluster: Cluster) -> None:
     with Oracle.connect(cluster) as oracle:
         oracle.check_statements(
             "CREATE SEQUENCE numbers",
             "CREATE FUNCTION get_last_value(regclass) RETURNS int8 LANGUAGE internal AS 'pg_sequence_last_value'",
-            "SELECT get_last_value('numbers')",
+            "CREATE FUNCTION get_state(regclass, OUT last_value int8, OUT is_called bool) LANGUAGE internal"
+            " AS 'pg_get_sequence_data'",
+            "SELECT get_last_value('numbers'), get_state('numbers')",
+            "SELECT setval('numbers', 7)",
+            "SELECT get_last_value('numbers'), get_state('numbers')",
         )

@@ -38,9 +38,9 @@ pub use self::ranges::RangeCache;
 use self::ranges::Refill;
 pub use self::scans::install_scan_refresh;
 pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
-use crate::ddl::locks::HeldLock;
+use crate::ddl::locks::{HeldLock, advisory};
 use crate::ddl::peers::{self, PeerRequest};
-use crate::pg::builtin::{BuiltinFunction, replace_function};
+use crate::pg::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::pg::error::{OrRaise, Report, raise_error};
 use crate::pg::ffi::{call_guarded, get_relation_name, iter_pointers};
 use crate::pg::local::BackendLocal;
@@ -187,6 +187,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         (*call).isnull = true;
         return Datum::null();
     }
+    advisory::record_direct_access();
     added_identity::copy_values();
     let (sequence, checks_permissions) = (open_argument(call), !identity::is_identity_call(call));
     let oid = (*sequence.0).rd_id;
@@ -298,6 +299,7 @@ unsafe extern "C-unwind" fn get_last_value(_call: FunctionCallInfo) -> Datum {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
+    advisory::record_direct_access();
     let (relation, has_flag) = (open_argument(call), (*call).nargs == 3);
     let state =
         SequenceState { last_value: get_argument(call, 1) as i64, is_called: !has_flag || get_argument(call, 2) != 0 };
@@ -335,13 +337,15 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn inspect_state(call: FunctionCallInfo) -> Datum {
+    advisory::record_direct_access();
+    let function_oid = get_builtin_oid((*(*call).flinfo).fn_oid);
     if let Some(sequence) = OpenRelation::try_open((get_argument(call, 0) as u32).into(), pg_sys::AccessShareLock) {
         refresh_page(sequence.0);
-        if let Some(result) = past_state::try_inspect_state(call, sequence.0) {
+        if let Some(result) = past_state::try_inspect_state(function_oid, call, sequence.0) {
             return result;
         }
     }
-    call_original((*(*call).flinfo).fn_oid.into(), call)
+    call_original(function_oid, call)
 }
 
 /// Serves `SELECT * FROM sequence`.

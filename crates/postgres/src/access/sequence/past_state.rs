@@ -30,9 +30,13 @@ pub(super) unsafe fn check_scan(sequence: pg_sys::Relation) {
 }
 
 /// Returns the result of `call`, to `pg_sequence_last_value` or `pg_get_sequence_data`, unless the built-in function has it.
-pub(super) unsafe fn try_inspect_state(call: FunctionCallInfo, sequence: pg_sys::Relation) -> Option<Datum> {
+pub(super) unsafe fn try_inspect_state(
+    function_oid: u32,
+    call: FunctionCallInfo,
+    sequence: pg_sys::Relation,
+) -> Option<Datum> {
     let state = find_replaced_state(sequence)?;
-    if (*(*call).flinfo).fn_oid.to_u32() == pg_sys::F_PG_SEQUENCE_LAST_VALUE {
+    if function_oid == pg_sys::F_PG_SEQUENCE_LAST_VALUE {
         has_privilege(sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE).then_some(())?;
         (*call).isnull = !state.is_called;
         return Some(state.last_value.into());

@@ -75,6 +75,8 @@ static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCe
 /// The number of queries that the current transaction has run, without those that called an unlock function.
 static QUERY_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 static IS_LAST_QUERY_COUNTED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// Whether the current transaction has used a sequence or sent a non-transactional message. PL/pgSQL does those without a query.
+static HAS_DIRECT_ACCESS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// Whether the current transaction has scanned a stored table, under any snapshot.
 static HAS_SCANNED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// Whether a plan of the running statement has a user's relation or function.
@@ -244,7 +246,13 @@ pub fn record_scan() {
     }
 }
 
+#[inline]
+pub fn record_direct_access() {
+    HAS_DIRECT_ACCESS.set(true);
+}
+
 pub fn end_transaction() {
+    HAS_DIRECT_ACCESS.set(false);
     QUERY_COUNT.set(0);
     IS_LAST_QUERY_COUNTED.set(false);
     HAS_SCANNED.set(false);
@@ -259,7 +267,7 @@ fn has_writes() -> bool {
 
 /// Returns false if the transaction has only released locks, which must succeed after their loss.
 fn may_rely_on_locks() -> bool {
-    QUERY_COUNT.get() > 0 || HAS_SCANNED.get() || has_writes() || epochs::has_used_position()
+    QUERY_COUNT.get() > 0 || HAS_SCANNED.get() || HAS_DIRECT_ACCESS.get() || has_writes() || epochs::has_used_position()
 }
 
 /// The commit proves only the locks that remain, so those that protected the reads and writes so far are checked here.

@@ -184,6 +184,7 @@ unsafe extern "C-unwind" fn emit_message(call: FunctionCallInfo) -> Datum {
         })
     } else {
         prepare_side_effect(SideEffect::Unrepeatable);
+        crate::ddl::locks::advisory::record_direct_access();
         store::run_separately(|storage| storage.record_change(&message).and_then(|()| store::commit(storage)))
     };
     WalPosition::for_record_end(lsn).0.into()
