@@ -84,6 +84,10 @@ unsafe fn has_replicated_change(classes: &Catalog, old: HeapTuple, new: HeapTupl
     if get_form::<FormData_pg_class>(old).reltoastrelid != get_form::<FormData_pg_class>(new).reltoastrelid {
         refuse_table_change();
     }
+    // No hook sees the rows that are routed to a partition.
+    if get_form::<FormData_pg_class>(new).relispartition && !get_form::<FormData_pg_class>(old).relispartition {
+        raise_unsupported("attaching a built-in table as a partition", "Use a copy of the table.");
+    }
     let new = pg_sys::heap_copytuple(new);
     keep_local_columns(get_form(old), get_form(new));
     !classes.has_same_values(old, new, |_| false)

@@ -1,8 +1,9 @@
 //! Adapts utility statements to shared storage, before and after PostgreSQL runs them.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, c_char, c_int};
 use std::ptr::null_mut;
 
+use pgrx::pg_guard;
 use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, Oid, RangeVar};
 use waterline_transaction::WaitPolicy;
 
@@ -14,12 +15,40 @@ use super::{
 use crate::ddl::locks::{builtin_relations, dependencies, fence, missed};
 use crate::ddl::peers;
 use crate::ddl::publish::capture;
-use crate::pg::ffi::{iter_oids, iter_pointers};
+use crate::pg::ffi::{call_guarded, iter_oids, iter_pointers};
 use crate::session;
 use crate::transaction::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 
 /// The name that the bootstrap script gives to PostgreSQL's own heap.
 const LOCAL_ACCESS_METHOD: &CStr = c"local_heap";
+
+static mut NEXT_EXPLAIN_HOOK: pg_sys::ExplainOneQuery_hook_type = None;
+
+pub(super) unsafe fn install_hooks() {
+    NEXT_EXPLAIN_HOOK = (&raw mut pg_sys::ExplainOneQuery_hook).replace(Some(explain_query));
+}
+
+/// Routes the table of a prepared SELECT INTO, which EXPLAIN EXECUTE creates without passing it to the utility hook.
+#[pg_guard]
+unsafe extern "C-unwind" fn explain_query(
+    query: *mut pg_sys::Query,
+    cursor_options: c_int,
+    into: *mut pg_sys::IntoClause,
+    state: *mut pg_sys::ExplainState,
+    text: *const c_char,
+    parameters: pg_sys::ParamListInfo,
+    environment: *mut pg_sys::QueryEnvironment,
+) {
+    // The original may belong to a cached plan.
+    let into = pg_sys::copyObjectImpl(into.cast()).cast::<pg_sys::IntoClause>();
+    if let Some(into) = into.as_mut() {
+        route_temporary_table(into.rel, &mut into.accessMethod);
+    }
+    match NEXT_EXPLAIN_HOOK {
+        Some(hook) => call_guarded!(hook(query, cursor_options, into, state, text, parameters, environment)),
+        None => pg_sys::standard_ExplainOneQuery(query, cursor_options, into, state, text, parameters, environment),
+    }
+}
 
 /// May modify `statement`.
 pub unsafe fn prepare_statement(statement: *mut Node) {

@@ -57,6 +57,7 @@ static mut NEXT_ACCESS_HOOK: pg_sys::object_access_hook_type = None;
 pub unsafe fn install_hooks() {
     NEXT_ACCESS_HOOK = pg_sys::object_access_hook;
     pg_sys::object_access_hook = Some(observe_object_access);
+    adaptations::install_hooks();
 }
 
 #[inline]
@@ -255,7 +256,7 @@ unsafe extern "C-unwind" fn observe_object_access(
     column: c_int,
     argument: *mut c_void,
 ) {
-    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_FUNCTION_EXECUTE, OAT_POST_ALTER, OAT_POST_CREATE};
+    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_FUNCTION_EXECUTE, OAT_POST_ALTER, OAT_POST_CREATE, OAT_TRUNCATE};
     if matches!(access, OAT_POST_CREATE | OAT_POST_ALTER) {
         dependencies::record_changed_object(catalog, object, column);
     }
@@ -270,6 +271,7 @@ unsafe extern "C-unwind" fn observe_object_access(
     match access {
         // A FunctionCall message reaches no other hook.
         OAT_FUNCTION_EXECUTE => crate::ddl::check_lease(std::ptr::null()),
+        OAT_TRUNCATE => refusals::check_builtin_table(object),
         OAT_POST_CREATE if column == 0 => {
             refusals::check_catalog(catalog.into());
             // PostgreSQL reports OR REPLACE, and the completion of a shell type or operator, as a creation too.

@@ -3,7 +3,7 @@
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag};
 
-use super::adaptations::{find_relation, find_shared_relation};
+use super::adaptations::find_shared_relation;
 use crate::pg::error::raise_unsupported;
 use crate::pg::ffi::{call_guarded, iter_attribute_numbers, iter_pointers};
 use crate::transaction::catalog::{FIRST_UNPINNED_OID, FIRST_USER_OID, to_string};
@@ -44,6 +44,12 @@ unsafe extern "C-unwind" fn check_catalog_edits(
     permissions: *mut pg_sys::List,
     raises_error: bool,
 ) -> bool {
+    // A child that is written through its parent has no entry in `permissions`.
+    for entry in iter_pointers::<pg_sys::RangeTblEntry>(range_table) {
+        if (*entry).rellockmode == pg_sys::RowExclusiveLock as i32 {
+            check_builtin_table((*entry).relid);
+        }
+    }
     for access in iter_pointers::<pg_sys::RTEPermissionInfo>(permissions) {
         if (*access).relid.to_u32() < FIRST_USER_OID && (*access).requiredPerms != u64::from(pg_sys::ACL_SELECT) {
             check_catalog_edit(&*access);
@@ -53,7 +59,7 @@ unsafe extern "C-unwind" fn check_catalog_edits(
 }
 
 /// Refuses a write to a table that `initdb` creates beside the catalogs, whose rows are neither stored nor replicated.
-unsafe fn check_builtin_table(oid: pg_sys::Oid) {
+pub(super) unsafe fn check_builtin_table(oid: pg_sys::Oid) {
     if (FIRST_UNPINNED_OID..FIRST_USER_OID).contains(&oid.to_u32())
         && pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_RELATION
     {
@@ -64,10 +70,6 @@ unsafe fn check_builtin_table(oid: pg_sys::Oid) {
 
 #[cold]
 unsafe fn check_catalog_edit(access: &pg_sys::RTEPermissionInfo) {
-    // A locking clause requires UPDATE, but names no column.
-    if access.requiredPerms & u64::from(pg_sys::ACL_INSERT | pg_sys::ACL_DELETE) != 0 || !access.updatedCols.is_null() {
-        check_builtin_table(access.relid);
-    }
     let name = to_string(pg_sys::get_rel_name(access.relid));
     let Some((_, editable_columns)) = STORAGE_CATALOGS.iter().find(|(each, _)| *each == name) else { return };
     let get_column_name = |number: i32| to_string(pg_sys::get_attname(access.relid, number as i16, false));
@@ -99,7 +101,6 @@ pub unsafe fn check_statement(statement: *mut pg_sys::Node) {
         NodeTag::T_RefreshMatViewStmt => snapshot::check_writable(),
         NodeTag::T_TruncateStmt => {
             for name in iter_pointers::<pg_sys::RangeVar>((*statement.cast::<pg_sys::TruncateStmt>()).relations) {
-                check_builtin_table(find_relation(name));
                 if find_shared_relation(name).is_some() {
                     snapshot::check_writable();
                 }
