@@ -8,6 +8,6 @@ Found by a model that tested the fixes of isolation and row locks. Open if the h
 
 **Fix.** A request that only queues behind others is reported as a soft edge, and overtakes them if the cluster's detector selects it.
 
-**Open.** If the holder is on another node, the exclusive request has its local lock while it waits in storage, so the shared one waits for a holder. Releasing the local lock for that wait was considered and not built: later requests could pass a waiter of the same node, or deadlock with it over the two locks.
+**Open.** If the holder is on another node, the exclusive request has its local lock while it waits in storage, so the shared one waits for a holder. Releasing the local lock for that wait was considered and not built: later requests could pass a waiter of the same node, or deadlock with it over the two locks. [try_lock_passes_remote_waiter](try_lock_passes_remote_waiter.md) says why the waits do not all move to storage.
 
 **Test.** `tests/transactions/regressions/test_local_lock_queue_causes_deadlock.py`.
