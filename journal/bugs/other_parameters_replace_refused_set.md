@@ -2,7 +2,10 @@
 
 - **Found by:** A model that tested the late fixes.
 - **Symptom:** An overload refused `SELECT set_config($1, $2, false)` for the role. The client sent the same text for another setting, and its next query read the rows of the previous role.
-- **Cause:** `accept_repetition` compares only texts, as [pipeline_runs_after_refused_set_role](pipeline_runs_after_refused_set_role.md) notes from reading the code.
-- **Proposed fix:** Store a hash of the values of Bind with a refused text, and require it to match.
+- **Cause:** `accept_repetition` compared only texts.
+- **Fix:** A refused statement keeps its arguments. One that only calls `set_config` is replaced by the names of its parameters, like a SET. For any other, the arguments must match if it may compute a parameter's name or run unknown SQL.
+- **Rejected:** Always comparing the arguments. An application that calls `enter_tenant($1)` for its next request would lose its connection.
+- **Limits:** A function that chooses among several constant names by its argument counts as repeated with any argument.
+- **Cost:** A call of a function with unknown dynamic SQL and other arguments no longer counts as a repetition, and ends the session. So does the repetition of more than 1,024 such calls, or of a streamed batch of them that had run in part, unless their block was rolled back.
 - **Regression:** No. The check of refused statements does not cover this case.
 - **Tests:** `tests/sessions/regressions/test_other_parameters_replace_refused_set.py`.

@@ -1,13 +1,82 @@
 //! The statements of a session that failed where PostgreSQL might have run them, and whose changes of its role or settings are lost.
+//!
+//! After a failed SET, PostgreSQL continues under the previous value. But it fails no SET for lack of a backend or of storage, so a
+//! client may rely on one without reading its reply. The protocol does not show whether the client has read an error.
+//!
+//! **Invariant.** Every statement that such a failure refuses, skips or rolls back enters this list, whatever its text. It leaves only if
+//! 1. it is known to assign no parameter for the session (a backend's `setting_changes` decides that),
+//! 2. it only assigns known parameters, and the client has assigned each of them since,
+//! 3. the client has repeated it, with the same arguments unless these cannot select the parameter, or
+//! 4. the client has rolled back its block, or has run DISCARD ALL.
+//!
+//! While the list has entries, the session runs only assignments, transaction statements and repetitions. Anything else ends it.
 
 use std::collections::BTreeMap;
+use std::ffi::CStr;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// Bounds the sum of the texts' lengths.
+use crate::control::{Command, iter_commands};
+
+/// Bounds the sum of the statements' sizes. Any further statement is `Source::Unknown`.
 pub const MAX_TEXT_BYTES: usize = 16 * 1024 * 1024;
+/// Beyond either of these, a statement has `Arguments::Unknown`, so that all executions of one text share an entry.
+const MAX_BYTES_WITH_ARGUMENTS: usize = 1024 * 1024;
+const MAX_COUNT_WITH_ARGUMENTS: usize = 1024;
 /// The nesting level of a transaction that is no subtransaction.
 pub const TOP_NESTING_LEVEL: i32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    /// In the server's encoding.
+    Text(Bytes),
+    /// In the client's encoding.
+    ClientText(Bytes),
+    /// The name of a prepared statement that only the session's backend has.
+    Prepared(Bytes),
+    /// Any assignment of the parameter with this name, in lower case.
+    Parameter(String),
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Arguments {
+    /// The client has sent none, so those of any repetition match.
+    Unbound,
+    /// The body of a Bind message after its two names.
+    Message(Bytes),
+    /// The output of PostgreSQL's `SerializeParamList`.
+    Serialized(Bytes),
+    /// Matches no repetition.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Statement {
+    pub source: Source,
+    pub arguments: Arguments,
+}
+
+impl Statement {
+    pub const UNKNOWN: Self = Self::from_source(Source::Unknown);
+
+    pub const fn from_source(source: Source) -> Self {
+        Self { source, arguments: Arguments::Unbound }
+    }
+
+    fn count_bytes(&self) -> usize {
+        let source_bytes = match &self.source {
+            Source::Text(bytes) | Source::ClientText(bytes) | Source::Prepared(bytes) => bytes.len(),
+            Source::Parameter(name) => name.len(),
+            Source::Unknown => 0,
+        };
+        match &self.arguments {
+            Arguments::Message(bytes) | Arguments::Serialized(bytes) => source_bytes + bytes.len(),
+            Arguments::Unbound | Arguments::Unknown => source_bytes,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Entry {
@@ -19,128 +88,164 @@ struct Entry {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RefusedStatements {
-    /// The texts that the client has yet to repeat. `None` stands for any unknown statement.
-    texts: BTreeMap<Option<String>, Entry>,
-    /// The texts that the open transaction has repeated or replaced, each with the nesting level whose abort restores it.
-    replaced_texts: BTreeMap<Option<String>, (Entry, i32)>,
+    /// The statements that the client has yet to repeat.
+    pending: BTreeMap<Statement, Entry>,
+    /// The statements that the open transaction has repeated or replaced, each with the nesting level whose abort restores it.
+    replaced: BTreeMap<Statement, (Entry, i32)>,
+    /// The source of each refused Parse message, by its statement's name.
+    parsed_sources: BTreeMap<Bytes, Source>,
     refusal_count: u64,
+    /// The value of `refusal_count` at the last `resolve_statements`.
+    resolved_count: u64,
     byte_count: usize,
 }
 
-/// Returns the part of `text` that is the same in the client's and in the server's encoding.
-pub fn extract_ascii(text: &[u8]) -> String {
-    text.iter().filter(|byte| byte.is_ascii()).map(|&byte| char::from(byte)).collect()
-}
-
-/// Returns the name, in lower case, of the parameter that `statement` sets or resets for the session.
-fn parse_parameter_name(statement: &str) -> Option<String> {
-    let statement = statement.to_ascii_lowercase().replacen('=', " to ", 1);
-    let words: Vec<_> = statement.split_ascii_whitespace().collect();
-    let name = match words[..] {
-        ["set", "session", name, "to", ..] | ["set", name, "to", ..] | ["set", name @ "role", _] => name,
-        ["reset", name] if name != "all" => name,
-        _ => return None,
-    };
-    name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(&byte)).then(|| name.to_owned())
-}
-
-/// Returns the parameters of `text`, if each of its statements sets or resets one.
-fn list_parameter_names(text: &str) -> Option<Vec<String>> {
-    // A semicolon in a literal or a comment may then add a name, but hides no statement.
-    let statements = text.split(';').filter(|statement| !statement.trim_ascii().is_empty());
-    statements.map(parse_parameter_name).collect()
-}
-
-/// No result or privilege depends on such a parameter.
-fn is_harmless_parameter(name: &str) -> bool {
-    name == "application_name" || name.ends_with("_timeout") && !name.contains('.')
-}
-
-/// Returns the entry that stands for any change of the parameter `name`.
-fn build_parameter_text(name: &str) -> Option<String> {
-    Some(format!("reset {name}"))
+fn split_string(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    let text = CStr::from_bytes_until_nul(input).ok()?.to_bytes();
+    Some((text, &input[text.len() + 1..]))
 }
 
 impl RefusedStatements {
-    pub const EMPTY: Self =
-        Self { texts: BTreeMap::new(), replaced_texts: BTreeMap::new(), refusal_count: 0, byte_count: 0 };
+    pub const EMPTY: Self = Self {
+        pending: BTreeMap::new(),
+        replaced: BTreeMap::new(),
+        parsed_sources: BTreeMap::new(),
+        refusal_count: 0,
+        resolved_count: 0,
+        byte_count: 0,
+    };
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.texts.is_empty() && self.replaced_texts.is_empty()
+        self.pending.is_empty() && self.replaced.is_empty() && self.parsed_sources.is_empty()
     }
 
-    pub fn has_pending_texts(&self) -> bool {
-        !self.texts.is_empty()
+    pub fn has_pending_statements(&self) -> bool {
+        !self.pending.is_empty()
     }
 
-    /// `text` is `None` if it is unknown.
-    pub fn insert_text(&mut self, text: Option<&[u8]>, is_in_block: bool) {
-        let text = text.map(extract_ascii);
-        let Some(names) = text.as_deref().and_then(list_parameter_names) else {
-            return self.insert_entry(text, is_in_block);
+    /// Adds what the client's message of type `tag` would have run or prepared. `body` may be truncated to `MAX_TEXT_BYTES`.
+    /// `find_source` returns the prepared statement with the given name, if it exists.
+    pub fn insert_message(
+        &mut self,
+        tag: u8,
+        body: &[u8],
+        is_in_block: bool,
+        find_source: impl FnOnce(&[u8]) -> Option<Source>,
+    ) {
+        let to_source = |text| Source::ClientText(Bytes::copy_from_slice(text));
+        let strings = split_string(body).map(|(first, rest)| (first, split_string(rest)));
+        let statement = match (tag, strings) {
+            (b'Q', Some((text, _))) => Statement::from_source(to_source(text)),
+            (b'P', Some((name, Some((text, _))))) => {
+                let statement = Statement::from_source(to_source(text));
+                if let Some(Source::ClientText(old_text)) = self.parsed_sources.remove(name) {
+                    self.byte_count = self.byte_count.saturating_sub(name.len() + old_text.len());
+                }
+                if self.byte_count + name.len() + text.len() > MAX_TEXT_BYTES {
+                    return self.insert_statement(Statement::UNKNOWN, is_in_block);
+                }
+                self.byte_count += name.len() + text.len();
+                self.parsed_sources.insert(Bytes::copy_from_slice(name), statement.source.clone());
+                statement
+            }
+            (b'B', Some((_, Some((name, arguments))))) => {
+                let Some(source) = self.parsed_sources.get(name).cloned().or_else(|| find_source(name)) else { return };
+                Statement { source, arguments: Arguments::Message(Bytes::copy_from_slice(arguments)) }
+            }
+            (b'Q' | b'P' | b'B' | b'F', _) => Statement::UNKNOWN,
+            _ => return,
         };
-        for name in names.iter().filter(|name| !is_harmless_parameter(name)) {
-            self.insert_entry(build_parameter_text(name), is_in_block);
+        self.insert_statement(statement, is_in_block);
+    }
+
+    pub fn insert_statement(&mut self, mut statement: Statement, mut is_in_block: bool) {
+        let (mut has_effect, mut has_commit) = (true, false);
+        if let Source::Text(text) | Source::ClientText(text) = &statement.source {
+            has_effect = iter_commands(text).any(|command| matches!(command, Command::Set | Command::Other));
+            has_commit = iter_commands(text).any(|command| command == Command::Commit);
+        }
+        if has_effect {
+            // A Bind completes the entry of its Parse.
+            if let Some((old, entry)) = self.pending.remove_entry(&Statement::from_source(statement.source.clone())) {
+                self.byte_count = self.byte_count.saturating_sub(old.count_bytes());
+                is_in_block &= entry.is_in_block;
+            }
+            let exceeds = |statement: &Statement, max_bytes| self.byte_count + statement.count_bytes() > max_bytes;
+            if statement.arguments != Arguments::Unbound
+                && (self.pending.len() >= MAX_COUNT_WITH_ARGUMENTS || exceeds(&statement, MAX_BYTES_WITH_ARGUMENTS))
+            {
+                statement.arguments = Arguments::Unknown;
+            }
+            if !self.pending.contains_key(&statement) {
+                statement = if exceeds(&statement, MAX_TEXT_BYTES) { Statement::UNKNOWN } else { statement };
+                self.byte_count += statement.count_bytes();
+            }
+            self.refusal_count += 1;
+            self.merge_entry(statement, Entry { sequence_number: self.refusal_count, is_in_block });
+        }
+        // A later ROLLBACK belongs to another block.
+        if has_commit {
+            self.end_block(true);
         }
     }
 
-    fn insert_entry(&mut self, mut text: Option<String>, is_in_block: bool) {
-        if !self.texts.contains_key(&text) {
-            text = text.filter(|text| self.byte_count + text.len() <= MAX_TEXT_BYTES);
-            self.byte_count += text.as_ref().map_or(0, String::len);
-        }
-        self.refusal_count += 1;
-        self.merge_entry(text, Entry { sequence_number: self.refusal_count, is_in_block });
-    }
-
-    fn merge_entry(&mut self, text: Option<String>, new_entry: Entry) {
-        let entry = self.texts.entry(text).or_insert(new_entry);
+    fn merge_entry(&mut self, statement: Statement, new_entry: Entry) {
+        let entry = self.pending.entry(statement).or_insert(new_entry);
         entry.sequence_number = entry.sequence_number.max(new_entry.sequence_number);
         entry.is_in_block &= new_entry.is_in_block;
     }
 
     fn update_byte_count(&mut self) {
-        self.byte_count = self.texts.keys().chain(self.replaced_texts.keys()).flatten().map(String::len).sum();
+        self.byte_count = self.pending.keys().chain(self.replaced.keys()).map(Statement::count_bytes).sum();
     }
 
-    /// Returns the sequence number of `text`, if it is pending or already replaced.
-    fn replace_text(&mut self, text: Option<String>, nesting_level: i32) -> Option<u64> {
-        let Some(entry) = self.texts.remove(&text) else {
-            return self.replaced_texts.get(&text).map(|(entry, _)| entry.sequence_number);
-        };
-        // The text may have been refused again after an earlier replacement.
-        let is_in_block = entry.is_in_block && self.replaced_texts.get(&text).is_none_or(|(old, _)| old.is_in_block);
-        self.replaced_texts.insert(text, (Entry { is_in_block, ..entry }, nesting_level));
-        Some(entry.sequence_number)
+    /// Must run once a backend accepts statements again, since the client may then reuse the names of its refused Parse messages.
+    pub fn clear_parsed_sources(&mut self) {
+        self.parsed_sources.clear();
     }
 
-    /// If `text` repeats a refused statement, returns the sequence number of that, which no longer counts unless `nesting_level` aborts.
-    pub fn accept_repetition(&mut self, text: &[u8], nesting_level: i32) -> Option<u64> {
-        self.replace_text(Some(extract_ascii(text)), nesting_level)
+    pub fn has_unresolved_statements(&self) -> bool {
+        self.resolved_count < self.refusal_count
     }
 
-    /// Must run before a statement that sets or resets the parameter `name` for the session, which replaces any refused value.
-    pub fn accept_parameter(&mut self, name: &str, nesting_level: i32) {
-        self.replace_text(build_parameter_text(&name.to_ascii_lowercase()), nesting_level);
+    /// Replaces each statement that was refused since the last call with the result of `resolve`.
+    pub fn resolve_statements(&mut self, resolve: impl Fn(Statement) -> Vec<Statement>) {
+        for (statement, entry) in std::mem::take(&mut self.pending) {
+            let is_new = entry.sequence_number > self.resolved_count;
+            for statement in if is_new { resolve(statement) } else { vec![statement] } {
+                self.merge_entry(statement, entry);
+            }
+        }
+        self.resolved_count = self.refusal_count;
+        self.update_byte_count();
     }
 
-    /// Like `accept_parameter`, for DISCARD ALL.
-    pub fn accept_all_parameters(&mut self, nesting_level: i32) {
-        let texts = std::mem::take(&mut self.texts).into_iter();
-        self.replaced_texts.extend(texts.map(|(text, entry)| (text, (entry, nesting_level))));
+    /// Must run before a repetition or replacement of `statement`, which no longer counts unless `nesting_level` aborts.
+    pub fn accept_statement(&mut self, statement: &Statement, nesting_level: i32) {
+        if let Some((statement, entry)) = self.pending.remove_entry(statement) {
+            // The statement may have been refused again after an earlier replacement.
+            let is_in_block = entry.is_in_block && self.replaced.get(&statement).is_none_or(|(old, _)| old.is_in_block);
+            self.replaced.insert(statement, (Entry { is_in_block, ..entry }, nesting_level));
+        }
+    }
+
+    /// Like `accept_statement`, for DISCARD ALL.
+    pub fn accept_all_statements(&mut self, nesting_level: i32) {
+        let pending = std::mem::take(&mut self.pending).into_iter();
+        self.replaced.extend(pending.map(|(statement, entry)| (statement, (entry, nesting_level))));
     }
 
     /// Must run when the transaction or subtransaction at `nesting_level` commits or aborts.
     pub fn end_transaction(&mut self, nesting_level: i32, is_committed: bool) {
-        if self.replaced_texts.is_empty() {
+        if self.replaced.is_empty() {
             return;
         }
-        for (text, (entry, level)) in std::mem::take(&mut self.replaced_texts) {
+        for (statement, (entry, level)) in std::mem::take(&mut self.replaced) {
             if level >= nesting_level && !is_committed {
-                self.merge_entry(text, entry);
+                self.merge_entry(statement, entry);
             } else if nesting_level > TOP_NESTING_LEVEL {
-                self.replaced_texts.insert(text, (entry, level.min(nesting_level - 1)));
+                self.replaced.insert(statement, (entry, level.min(nesting_level - 1)));
             }
         }
         self.update_byte_count();
@@ -149,20 +254,32 @@ impl RefusedStatements {
     /// `is_commit` is what the client has requested, even if the block has failed.
     pub fn end_block(&mut self, is_commit: bool) {
         let should_keep = |entry: &mut Entry| !std::mem::take(&mut entry.is_in_block) || is_commit;
-        self.texts.retain(|_, entry| should_keep(entry));
-        self.replaced_texts.retain(|_, (entry, _)| should_keep(entry));
-        self.update_byte_count();
+        self.pending.retain(|_, entry| should_keep(entry));
+        self.replaced.retain(|_, (entry, _)| should_keep(entry));
+        if !is_commit {
+            self.update_byte_count();
+        }
     }
 
-    /// Returns the pending texts whose sequence numbers are below `end_number`.
-    pub fn list_texts_before(&self, end_number: u64) -> Vec<Option<String>> {
-        let entries = self.texts.iter().filter(|(_, entry)| entry.sequence_number < end_number);
-        entries.map(|(text, _)| text.clone()).collect()
+    /// Returns the pending statements with their sequence numbers, in the order of their refusal.
+    pub fn list_pending_statements(&self) -> Vec<(u64, Statement)> {
+        let mut statements: Vec<_> =
+            self.pending.iter().map(|(statement, entry)| (entry.sequence_number, statement.clone())).collect();
+        statements.sort_by_key(|&(sequence_number, _)| sequence_number);
+        statements
     }
 
-    /// Removes the texts that `list_texts_before` returns.
-    pub fn remove_texts_before(&mut self, end_number: u64) {
-        self.texts.retain(|_, entry| entry.sequence_number >= end_number);
+    /// Returns the statements with `source` that the open transaction has repeated, with their sequence numbers.
+    pub fn list_replaced_statements(&self, source: &Source) -> Vec<(u64, Statement)> {
+        let entries = self.replaced.iter().filter(|(statement, _)| statement.source == *source);
+        entries.map(|(statement, (entry, _))| (entry.sequence_number, statement.clone())).collect()
+    }
+
+    /// Each of `statements` must be known to change no setting.
+    pub fn remove_statements(&mut self, statements: &[Statement]) {
+        for statement in statements {
+            self.pending.remove(statement);
+        }
         self.update_byte_count();
     }
 }

@@ -1,14 +1,8 @@
 """A session's `client_min_messages` must not apply to the next session on its backend."""
 
 import psycopg
-import pytest
 
 from harness.stock_postgres import run_stock_postgres
-
-XFAIL_REASON = (
-    "other: After a session has set `client_min_messages` to a debug level, the next session on its backend can "
-    "receive PostgreSQL's DEBUG notices."
-)
 
 
 def collect_notices(url: str) -> list[str | None]:
@@ -23,7 +17,6 @@ def collect_notices(url: str) -> list[str | None]:
     return notices
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
 def test_other_session_gets_no_notice(start_cluster) -> None:
     cluster = start_cluster({"settings.backend_pool_size": 1}, computes=1)
     assert collect_notices(cluster.get_postgres_url()) == []

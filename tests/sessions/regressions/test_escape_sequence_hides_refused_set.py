@@ -27,14 +27,47 @@ def read_after_refusal(cluster: Cluster, sql: str) -> list[str]:
         return read_notes(client)
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="security: A SET ROLE behind an escape sequence in the string of a refused DO block is not noticed, so the "
-    "session's next query runs under the previous role.",
+@pytest.mark.parametrize(
+    "sql",
+    [
+        r"DO E'BEGIN\nSET ROLE tenant_b; END'",
+        r"DO E'BEGIN \x53ET ROLE tenant_b; END'",
+        r"DO U&'BEGIN \0053ET ROLE tenant_b; END'",
+        "DO 'BEGIN SE'\n'T ROLE tenant_b; END' LANGUAGE plpgsql",
+        r"""SELECT U&"set\005fconfig"('role', 'tenant_b', false)""",
+        "SELECT set_config('role', 'tenant_b', false /* , true) */)",
+        "SELECT set_config('role', 'tenant_b' || left($$, true)$$, 0), false)",
+        "SELECT query_to_xml('SELECT enter' || '_b()', true, true, '')",
+        "CREATE FUNCTION enter() RETURNS void LANGUAGE sql AS 'SET ROLE tenant_b'; SELECT enter()",
+        "DO $$ BEGIN PERFORM '; END $$",
+    ],
+    ids=[
+        "newline",
+        "hex",
+        "Unicode",
+        "continued",
+        "name",
+        "comment",
+        "dollar quote",
+        "query text",
+        "new function",
+        "invalid",
+    ],
 )
-def test_escaped_newline(shared_cluster: Cluster) -> None:
-    assert read_after_refusal(shared_cluster, r"DO E'BEGIN\nSET ROLE tenant_b; END'") == ["40001"]
+def test_hidden_change_ends_session(shared_cluster: Cluster, sql: str) -> None:
+    assert read_after_refusal(shared_cluster, sql) == ["40001"]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        r"INSERT INTO notes VALUES (E'a\nb; reset', $$; SET ROLE tenant_b; set_config(enter_b())$$)",
+        r"DO E'BEGIN\nSET LOCAL ROLE tenant_b; END'",
+    ],
+    ids=["literals", "local"],
+)
+def test_harmless_statement_keeps_session(shared_cluster: Cluster, sql: str) -> None:
+    assert read_after_refusal(shared_cluster, sql) == ["of a", "SELECT 1", "I"]
 
 
 def test_literal_newline_control(shared_cluster: Cluster) -> None:

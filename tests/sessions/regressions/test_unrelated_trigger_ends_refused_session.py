@@ -23,7 +23,7 @@ CREATE FUNCTION enter_tenant() RETURNS text RETURN set_config('app.tenant', 'b',
 CREATE TABLE visits (tenant text DEFAULT enter_tenant());
 CREATE TABLE secrets (tenant text); CREATE POLICY own_secrets ON secrets USING (tenant = enter_tenant());
 CREATE VIEW secret_view AS TABLE secrets;
-CREATE FUNCTION audit_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT'; END $$;
+CREATE FUNCTION audit_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE current_query(); END $$;
 CREATE EVENT TRIGGER audit_ddl ON ddl_command_end EXECUTE FUNCTION audit_ddl()
 """
 

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use metrics::Counter;
 use waterline_client::request::{CommitRequest, Request};
 use waterline_client::{EarlyPosition, Storage, Transaction};
+use waterline_ipc::control::Command;
 use waterline_ipc::dispatch::{Completion, DetachedBlock};
 use waterline_ipc::sessions::SessionCounter;
 use waterline_types::Result;
 
 use super::attempt::CommitFailure;
 use super::batch::Batch;
-use super::control::Command;
 use super::{End, PooledSession};
 use crate::frontend::wire::iter_messages;
 

@@ -4,21 +4,21 @@
 //!
 //! **Invariant.** After a refused batch that starts a block, the session is in a failed block. No batch runs between a
 //! refused one and the next pause of the input, whatever their text: a view or a trigger can change the role or a setting too.
-//! After that pause, a backend checks the texts of the refused statements for such changes.
+//! After that pause, a backend enforces the invariant of `waterline_ipc::refused_statements`.
 
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use waterline_ipc::control::{Command, iter_commands};
 use waterline_ipc::dispatch::{BatchKind, INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT, TransactionModes};
-use waterline_ipc::refused_statements::{MAX_TEXT_BYTES, RefusedStatements};
+use waterline_ipc::refused_statements::{MAX_TEXT_BYTES, RefusedStatements, Source};
 
-use super::batch::{Batch, StatementAccess, find_statement, get_message_length};
-use super::control::{Command, iter_commands};
+use super::batch::{Batch, get_message_length};
 use super::signals::build_cancellation;
-use super::state::PortableState;
+use super::state::{PortableState, UnnamedStatement};
 use super::{End, PooledSession, READY_FOR_QUERY};
 use crate::frontend::EndCause;
-use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, iter_messages, parse_client_message, split_string};
+use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, iter_messages, parse_client_message};
 
 const MAX_HELD_BYTES: usize = 1024 * 1024;
 /// Half of Linux's initial receive window.
@@ -48,37 +48,18 @@ impl Refusal {
     }
 }
 
-/// Adds the statement that `message`, or its start, would have run or prepared to `statements`. `has_old_unnamed` is true until a
-/// message of the batch replaces the unnamed statement of `state`.
-fn record_message(
-    statements: &mut RefusedStatements,
-    state: &PortableState,
-    message: &[u8],
-    has_old_unnamed: &mut bool,
-) {
-    let body = &message[HEADER_BYTES..];
-    let statement = find_statement(message);
-    *has_old_unnamed &= !matches!(statement, Some((StatementAccess::Parse | StatementAccess::Close, [])));
-    let text = match (message[0], statement) {
-        (b'B', Some((_, []))) if !*has_old_unnamed => return,
-        (b'Q', _) => split_string(body).map(|(text, _)| text),
-        (b'P', _) => split_string(body).and_then(|(_, rest)| split_string(rest)).map(|(text, _)| text),
-        (b'B', Some((StatementAccess::Use, name))) => match state.get_statement_text(name) {
-            // The gateway does not know the named statements of a pinned session. Any other has a refused Parse, or does not exist.
-            None if name.is_empty() || !state.is_pinned => return,
-            text => text,
-        },
-        (b'F', _) => None,
-        _ => return,
+/// Adds `message`, or its start, to `statements`.
+fn record_message(statements: &mut RefusedStatements, state: &PortableState, message: &[u8]) {
+    let find_source = |name: &[u8]| match state.get_statement_text(name).map(Bytes::copy_from_slice) {
+        Some(text) if name.is_empty() => Some(Source::ClientText(text)),
+        Some(text) => Some(Source::Text(text)),
+        None if name.is_empty() => {
+            matches!(state.unnamed_statement, UnnamedStatement::InBackend(_)).then_some(Source::Unknown)
+        }
+        // The gateway does not know the named statements of a pinned session.
+        None => state.is_pinned.then(|| Source::Prepared(Bytes::copy_from_slice(name))),
     };
-    let iter_text_commands = || iter_commands(text.unwrap_or_default());
-    if text.is_none() || iter_text_commands().any(|command| matches!(command, Command::Set | Command::Other)) {
-        statements.insert_text(text, state.is_in_transaction);
-    }
-    // A later ROLLBACK belongs to another block.
-    if iter_text_commands().any(|command| command == Command::Commit) {
-        statements.end_block(true);
-    }
+    statements.insert_message(message[0], &message[HEADER_BYTES..], state.is_in_transaction, find_source);
 }
 
 impl PooledSession {
@@ -138,15 +119,14 @@ impl PooledSession {
 
     /// Must run once `batch` has been refused, and the session is in its failed block, if any.
     pub(super) fn record_refused_statements(&mut self, batch: &Batch) {
-        let mut has_old_unnamed = true;
         for message in iter_messages(&batch.input) {
-            record_message(&mut self.refused_statements, &self.state, message.bytes, &mut has_old_unnamed);
+            record_message(&mut self.refused_statements, &self.state, message.bytes);
         }
     }
 
     /// Discards the input that PostgreSQL would skip after an error: through the next Sync, or a first message that implies one.
     async fn discard_stream(&mut self, batch: &Batch, should_record: bool) -> Result<(), End> {
-        let (mut is_first_message, mut has_old_unnamed) = (batch.input.is_empty(), batch.unnamed_changes.is_empty());
+        let mut is_first_message = batch.input.is_empty();
         loop {
             let mut remaining_bytes = loop {
                 match get_message_length(&self.input) {
@@ -163,7 +143,7 @@ impl PooledSession {
                     self.wait_for_refused_input().await?;
                 }
                 let message = &self.input[..length.max(HEADER_BYTES)];
-                record_message(&mut self.refused_statements, &self.state, message, &mut has_old_unnamed);
+                record_message(&mut self.refused_statements, &self.state, message);
             }
             while remaining_bytes > self.input.len() {
                 remaining_bytes -= self.input.len();

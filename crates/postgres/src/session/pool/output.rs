@@ -24,7 +24,7 @@ const DATA_ROW: u8 = b'D';
 const COPY_DATA: u8 = b'd';
 pub const ERROR_RESPONSE: u8 = b'E';
 const COPY_IN_RESPONSE: u8 = b'G';
-const NOTICE_RESPONSE: u8 = b'N';
+pub const NOTICE_RESPONSE: u8 = b'N';
 
 struct Output {
     bytes: Vec<u8>,
@@ -205,7 +205,10 @@ pub fn put_message(message_type: u8, body: &[u8]) {
         // SAFETY: PostgreSQL has just started the message's portal.
         BIND_COMPLETE => unsafe { unprepared::complete_bind() },
         // SAFETY: no statement is running.
-        READY_FOR_QUERY => unsafe { unprepared::end_messages() },
+        READY_FOR_QUERY => unsafe {
+            unprepared::end_messages();
+            refusal::end_recording();
+        },
         _ => {}
     }
     if message_type == NOTICE_RESPONSE

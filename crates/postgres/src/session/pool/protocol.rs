@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pgrx::{pg_guard, pg_sys};
 
-use super::output::ERROR_RESPONSE;
+use super::output::{ERROR_RESPONSE, NOTICE_RESPONSE};
 use super::refusal;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
@@ -51,6 +51,8 @@ static NEXT_AUTHENTICATION_HOOK: BackendLocal<Cell<AuthenticationHook>> = Backen
 static SOCKET_METHODS: BackendLocal<Cell<*const ProtocolMethods>> = BackendLocal::new(Cell::new(std::ptr::null()));
 static METHODS: BackendLocal<Cell<Option<ProtocolMethods>>> = BackendLocal::new(Cell::new(None));
 static IS_BUFFERING_MESSAGE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The next flush is that of a dropped notice.
+static IS_NOTICE_DROPPED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static UNFLUSHED_BYTES: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
 /// The port points into it.
 static INPUT: BackendLocal<RefCell<Bytes>> = BackendLocal::new(RefCell::new(Bytes::new()));
@@ -81,6 +83,17 @@ pub unsafe fn wait_for_input(timeout: Duration) -> bool {
         }
     }
     true
+}
+
+/// Waits until PostgreSQL has input to read, and meanwhile absorbs signal barriers and handles a termination.
+pub unsafe fn wait_for_input_or_exit() {
+    while !wait_for_input(Duration::ZERO) {
+        let events = (pg_sys::WL_LATCH_SET | pg_sys::WL_SOCKET_READABLE | pg_sys::WL_EXIT_ON_PM_DEATH) as c_int;
+        let wait_event = pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ;
+        pg_sys::WaitLatchOrSocket(pg_sys::MyLatch, events, waterline_get_port_socket(), -1, wait_event);
+        pg_sys::ResetLatch(pg_sys::MyLatch);
+        pgrx::check_for_interrupts!();
+    }
 }
 
 unsafe fn set_methods(methods: ProtocolMethods) {
@@ -128,6 +141,7 @@ unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *c
         READY_FOR_QUERY => {
             crate::transaction::temporary_tables::update_disk_usage();
             super::interrupts::clear_shortened_timeout();
+            refusal::end_recording();
             refusal::end_refusal_at_pause();
         }
         _ => {}
@@ -187,7 +201,13 @@ unsafe fn is_in_quit_handler() -> bool {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn put_message(message_type: c_char, body: *const c_char, length: usize) -> c_int {
-    if !is_in_quit_handler() {
+    if is_in_quit_handler() {
+        return 0;
+    }
+    // A notice between two batches follows the settings of the previous session, and would reach the next one.
+    if message_type as u8 == NOTICE_RESPONSE && super::is_parked() {
+        IS_NOTICE_DROPPED.set(true);
+    } else {
         let body = if length == 0 { &[] } else { std::slice::from_raw_parts(body.cast::<u8>(), length) };
         super::output::put_message(message_type as u8, body);
     }
@@ -196,7 +216,7 @@ unsafe extern "C-unwind" fn put_message(message_type: c_char, body: *const c_cha
 
 #[pg_guard]
 unsafe extern "C-unwind" fn flush() -> c_int {
-    if !is_in_quit_handler() {
+    if !is_in_quit_handler() && !IS_NOTICE_DROPPED.take() {
         super::flush_output();
     }
     0

@@ -3,20 +3,29 @@
 //! **Invariant.** From such an error to the batch's completion, only transaction statements run. The completion tells the gateway,
 //! which refuses the rest of the pipeline. A dedicated backend refuses that itself, until its input pauses.
 //!
-//! A client can send more at any later time without having read the error. So a statement other than SET ends the session, if
-//! another refused one may have changed the role or a setting that the client has not set since. An abort undoes such a replacement.
+//! A client can send more at any later time without having read the error. `check_refusal` then enforces the invariant of
+//! [`waterline_ipc::refused_statements`], for pooled and dedicated backends alike.
+
+mod arguments;
+mod code;
+mod repetitions;
+mod setting_changes;
+mod skipped_messages;
+mod tokens;
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CStr, c_void};
+use std::ffi::{CStr, CString, c_void};
 use std::time::Instant;
 
+use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag};
 use waterline_ipc::dispatch::{INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT};
-use waterline_ipc::refused_statements::{RefusedStatements, TOP_NESTING_LEVEL};
+use waterline_ipc::refused_statements::{Arguments, RefusedStatements, Source, Statement, TOP_NESTING_LEVEL};
 
+pub use self::skipped_messages::end_recording;
 use super::output::find_field;
-use super::{interrupts, protocol, setting_changes};
+use super::{block, interrupts, protocol};
 use crate::ddl;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
@@ -27,6 +36,12 @@ static IS_REFUSING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false
 static DEADLINE: BackendLocal<Cell<Option<Instant>>> = BackendLocal::new(Cell::new(None));
 
 static STATEMENTS: BackendLocal<RefCell<RefusedStatements>> = BackendLocal::new(RefCell::new(RefusedStatements::EMPTY));
+
+/// The statements that have assigned a parameter for the session in the open transaction. A refusal would roll them back.
+static ASSIGNMENTS: BackendLocal<RefCell<RefusedStatements>> =
+    BackendLocal::new(RefCell::new(RefusedStatements::EMPTY));
+/// The start time of the message that last added to `ASSIGNMENTS`.
+static ASSIGNMENT_TIMESTAMP: BackendLocal<Cell<pg_sys::TimestampTz>> = BackendLocal::new(Cell::new(0));
 
 pub fn replace_statements(statements: RefusedStatements) -> RefusedStatements {
     STATEMENTS.replace(statements)
@@ -42,6 +57,9 @@ unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::T
     use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT};
     if matches!(event, XACT_EVENT_COMMIT | XACT_EVENT_ABORT) {
         STATEMENTS.borrow_mut().end_transaction(TOP_NESTING_LEVEL, event == XACT_EVENT_COMMIT);
+        if ASSIGNMENT_TIMESTAMP.take() != 0 {
+            ASSIGNMENTS.take();
+        }
     }
 }
 
@@ -61,6 +79,50 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
 
 unsafe fn get_statement_text<'a>() -> Option<&'a [u8]> {
     pg_sys::debug_query_string.as_ref().map(|text| CStr::from_ptr(text).to_bytes())
+}
+
+unsafe fn get_plan_text(plan: &pg_sys::CachedPlanSource) -> Source {
+    Source::Text(Bytes::copy_from_slice(CStr::from_ptr(plan.query_string).to_bytes()))
+}
+
+unsafe fn find_prepared_text(name: &[u8]) -> Option<Source> {
+    let statement = pg_sys::FetchPreparedStatement(CString::new(name).ok()?.as_ptr(), false).as_ref()?;
+    Some(get_plan_text(&*statement.plansource))
+}
+
+/// Returns the portal of the current Bind or Execute message, whose statement is `text`. `ActivePortal` may be a nested one.
+unsafe fn find_message_portal<'a>(text: &[u8]) -> Option<&'a pg_sys::PortalData> {
+    use pg_sys::PortalStatus::{PORTAL_DONE, PORTAL_NEW, PORTAL_READY};
+    let has_text = |portal: &pg_sys::PortalData| {
+        portal.sourceText.as_ref().is_some_and(|own| CStr::from_ptr(own).to_bytes() == text)
+    };
+    // A hidden portal is that of a simple query. One that is new has failed in its Bind.
+    let portals =
+        block::iter_portals().filter(|portal| portal.visible && (portal.status == PORTAL_NEW || has_text(portal)));
+    portals.min_by_key(|portal| matches!(portal.status, PORTAL_READY | PORTAL_DONE))
+}
+
+/// Returns the statement of the current message, with the arguments of its portal.
+unsafe fn describe_statement() -> Option<Statement> {
+    let text = get_statement_text()?;
+    let arguments = match find_message_portal(text) {
+        None => Arguments::Unbound,
+        Some(portal) if portal.portalParams.is_null() || !pg_sys::IsTransactionState() => Arguments::Unknown,
+        Some(portal) => arguments::serialize_arguments(portal.portalParams),
+    };
+    Some(Statement { source: Source::Text(Bytes::copy_from_slice(text)), arguments })
+}
+
+/// Must run before a statement assigns a parameter for the session.
+pub unsafe fn record_assignment() {
+    let (is_in_block, timestamp) = (pg_sys::IsTransactionBlock(), pg_sys::GetCurrentStatementStartTimestamp());
+    // The gateway records all of a buffered batch.
+    if (is_in_block || !super::is_batch_buffered())
+        && ASSIGNMENT_TIMESTAMP.replace(timestamp) != timestamp
+        && let Some(statement) = describe_statement()
+    {
+        ASSIGNMENTS.borrow_mut().insert_statement(statement, is_in_block);
+    }
 }
 
 pub fn is_refusing() -> bool {
@@ -85,11 +147,24 @@ pub unsafe fn observe_error(body: &[u8]) {
     // A cancel request can fail a SET in PostgreSQL too.
     let is_canceled = find_field(body, b'M').ends_with(b"user request");
     let is_in_refused_block = find_field(body, b'C') == b"25P02" && !STATEMENTS.borrow().is_empty();
-    if (IS_REFUSING.get() && !is_canceled || is_in_refused_block)
-        && !super::is_batch_buffered()
-        && let Some(text) = get_statement_text()
-    {
-        STATEMENTS.borrow_mut().insert_text(Some(text), pg_sys::IsTransactionBlock());
+    if (IS_REFUSING.get() && !is_canceled || is_in_refused_block) && find_field(body, b'V') == b"ERROR" {
+        record_failed_message();
+    }
+}
+
+#[cold]
+unsafe fn record_failed_message() {
+    let is_in_block = pg_sys::IsTransactionBlock();
+    // The client must react to an error in a savepoint to keep or to end its block.
+    if pg_sys::GetCurrentTransactionNestLevel() == TOP_NESTING_LEVEL {
+        for (_, statement) in ASSIGNMENTS.take().list_pending_statements() {
+            STATEMENTS.borrow_mut().insert_statement(statement, is_in_block);
+        }
+    }
+    if !super::is_batch_buffered() {
+        let statement = describe_statement();
+        skipped_messages::begin_recording(statement.as_ref().map(|statement| statement.source.clone()), is_in_block);
+        statement.into_iter().for_each(|statement| STATEMENTS.borrow_mut().insert_statement(statement, is_in_block));
     }
 }
 
@@ -114,69 +189,6 @@ pub unsafe fn check_refusal(utility_statement: *const pg_sys::Node) {
         Report::new("40001", PIPELINE_ERROR_MESSAGE).raise();
     }
     if !STATEMENTS.borrow().is_empty() && !pg_sys::proc_exit_inprogress {
-        check_refused_statements(utility_statement);
+        repetitions::check_refused_statements(utility_statement);
     }
-}
-
-/// Returns whether `utility_statement` only changes settings, and so may run under any.
-unsafe fn accept_setting_change(utility_statement: *const pg_sys::Node, nesting_level: i32) -> bool {
-    use pg_sys::VariableSetKind::{VAR_RESET, VAR_SET_DEFAULT, VAR_SET_VALUE};
-    match utility_statement.as_ref().map(|node| node.type_) {
-        Some(NodeTag::T_VariableSetStmt) => {
-            let statement = &*utility_statement.cast::<pg_sys::VariableSetStmt>();
-            if !statement.is_local && matches!(statement.kind, VAR_SET_VALUE | VAR_SET_DEFAULT | VAR_RESET) {
-                STATEMENTS
-                    .borrow_mut()
-                    .accept_parameter(&CStr::from_ptr(statement.name).to_string_lossy(), nesting_level);
-            }
-        }
-        Some(NodeTag::T_DiscardStmt) => {
-            if (*utility_statement.cast::<pg_sys::DiscardStmt>()).target == pg_sys::DiscardMode::DISCARD_ALL {
-                STATEMENTS.borrow_mut().accept_all_parameters(nesting_level);
-            }
-        }
-        _ => return false,
-    }
-    true
-}
-
-#[cold]
-unsafe fn check_refused_statements(utility_statement: *const pg_sys::Node) {
-    use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK};
-    let text = get_statement_text();
-    // The statement is only being prepared. A FunctionCall message has neither a portal nor a text.
-    if pg_sys::ActivePortal.is_null() && text.is_some() {
-        return;
-    }
-    if utility_statement.as_ref().is_some_and(|node| node.type_ == NodeTag::T_TransactionStmt) {
-        let kind = (*utility_statement.cast::<pg_sys::TransactionStmt>()).kind;
-        if matches!(kind, TRANS_STMT_COMMIT | TRANS_STMT_ROLLBACK) {
-            STATEMENTS.borrow_mut().end_block(kind == TRANS_STMT_COMMIT);
-        }
-        return;
-    }
-    if !STATEMENTS.borrow().has_pending_texts() {
-        return;
-    }
-    let nesting_level = pg_sys::GetCurrentTransactionNestLevel();
-    let sequence_number = text.and_then(|text| STATEMENTS.borrow_mut().accept_repetition(text, nesting_level));
-    if accept_setting_change(utility_statement, nesting_level) || !STATEMENTS.borrow().has_pending_texts() {
-        return;
-    }
-    // A client repeats its changes of settings in their order. Any other text may belong behind all of them, even if it was refused.
-    let end_number = sequence_number.filter(|_| text.is_some_and(setting_changes::is_explicit_change));
-    let end_number = end_number.unwrap_or(u64::MAX);
-    // They stay if reading the catalog fails.
-    let texts = STATEMENTS.borrow().list_texts_before(end_number);
-    if texts.is_empty() {
-        return;
-    }
-    if setting_changes::may_change_settings(texts.iter().map(Option::as_deref)) {
-        pg_sys::ExitOnAnyError = true;
-        let message =
-            "terminating connection because a failed statement that may change its role or settings was not repeated";
-        let detail = "The statement could have run under the previous role or settings.";
-        Report::new("40001", message).with_detail(detail).raise();
-    }
-    STATEMENTS.borrow_mut().remove_texts_before(end_number);
 }

@@ -1,6 +1,6 @@
 //! Recognizes the statements that only begin or end a transaction block, or change a setting. It is all the SQL that the gateway reads.
 
-use waterline_ipc::dispatch::{IsolationLevel, TransactionModes};
+use crate::dispatch::{IsolationLevel, TransactionModes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Command {
