@@ -5,6 +5,7 @@
 
 pub mod advisory;
 pub mod builtin_relations;
+pub mod catalog_readers;
 pub mod dependencies;
 pub mod fence;
 pub mod missed;

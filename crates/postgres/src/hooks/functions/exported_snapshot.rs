@@ -14,6 +14,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum};
 use waterline_types::{Error, Lsn};
 
+use crate::ddl::locks::catalog_readers;
 use crate::pg::builtin::{BuiltinFunction, replace_function};
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::ffi::{call_guarded, get_varlena_bytes, iter_pointers};
@@ -36,6 +37,7 @@ pub fn install_hooks() {
 #[pg_guard]
 unsafe extern "C-unwind" fn export_snapshot(call: pg_sys::FunctionCallInfo) -> Datum {
     let original = *ORIGINAL.get().expect("the function is saved when it is replaced");
+    catalog_readers::register_reader();
     snapshot::align_statement_snapshot(pg_sys::GetActiveSnapshot());
     let local_identifier = String::from_utf8_lossy(get_varlena_bytes(call_guarded!(original(call))));
     let lsn = snapshot::resolve(pg_sys::GetActiveSnapshot()).lsn;
@@ -62,6 +64,7 @@ pub unsafe fn is_import(statement: &pg_sys::VariableSetStmt) -> bool {
 
 /// Has `run_statement` import the local snapshot that `plan` names, and returns its position.
 pub unsafe fn run_import(plan: *mut pg_sys::PlannedStmt, run_statement: impl FnOnce(*mut pg_sys::PlannedStmt)) -> Lsn {
+    catalog_readers::register_reader();
     let copy = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
     let mut arguments = iter_pointers::<pg_sys::A_Const>((*(*copy).utilityStmt.cast::<pg_sys::VariableSetStmt>()).args);
     let argument = &mut (*arguments.next().expect("an import names its snapshot")).val.sval;

@@ -12,6 +12,7 @@ use waterline_transaction::{LockMode, ReadPosition, WaitPolicy};
 use waterline_types::{Lsn, Result};
 
 use super::held_snapshots::{find_held_snapshot, release_snapshot};
+use crate::ddl::locks::catalog_readers;
 use crate::ddl::statistics::are_statistics;
 use crate::pg::error::Report;
 use crate::pg::ffi::{call_guarded, iter_pointers};
@@ -172,10 +173,16 @@ unsafe extern "C-unwind" fn check_catalog_reads(
             && (*entry).relid.to_u32() < FIRST_USER_OID
             && !pg_sys::IsSharedRelation((*entry).relid)
     };
-    if MISALIGNED_TRANSACTION.get() == Some((*pg_sys::MyProc).vxid.lxid) && iter_pointers(range_table).any(is_catalog) {
-        Report::new("40001", "could not read the catalog due to a schema change after the replication slot's snapshot")
+    if snapshot::uses_transaction_snapshot() && iter_pointers(range_table).any(is_catalog) {
+        if MISALIGNED_TRANSACTION.get() == Some((*pg_sys::MyProc).vxid.lxid) {
+            Report::new(
+                "40001",
+                "could not read the catalog due to a schema change after the replication slot's snapshot",
+            )
             .with_hint("Create another slot, and keep its replication connection open and idle until the import.")
             .raise();
+        }
+        catalog_readers::register_reader();
     }
     NEXT_PERMISSION_HOOK.get().is_none_or(|hook| call_guarded!(hook(range_table, permissions, raises_error)))
 }

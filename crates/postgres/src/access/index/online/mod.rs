@@ -14,6 +14,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Oid, Relation};
 use waterline_ipc::block_on;
 use waterline_types::job::{FileSource, IndexSource, JobChange, JobDefinition};
@@ -92,7 +93,9 @@ pub unsafe fn resume_job(table: Oid, index: Oid) {
     pg_sys::index_concurrently_build(table, index);
 }
 
-/// The index is complete when it becomes ready, so PostgreSQL's second pass has no row to add.
+/// The index is complete when it becomes ready, so PostgreSQL's second pass has no row to add. It is the last hook before
+/// REINDEX swaps the indexes.
+#[pg_guard]
 pub unsafe extern "C-unwind" fn skip_validation(
     _table: Relation,
     _index: Relation,
@@ -100,6 +103,9 @@ pub unsafe extern "C-unwind" fn skip_validation(
     _snapshot: pg_sys::Snapshot,
     _state: *mut pg_sys::ValidateIndexState,
 ) {
+    if ddl::is_running_reindex() {
+        ddl::locks::catalog_readers::wait_for_readers();
+    }
 }
 
 /// Returns whether `build_concurrently` would continue a job for `index`.
