@@ -1,12 +1,31 @@
 //! Reads the arguments of a refused statement, and compares them with those of a portal.
 
-use std::ffi::{CString, c_int};
+use std::ffi::{CString, c_int, c_void};
 
 use bytes::{Buf, Bytes};
 use pgrx::pg_sys::{self, ParamExternData, ParamListInfo};
 use waterline_ipc::refused_statements::Arguments;
 
 use crate::pg::ffi;
+
+unsafe extern "C-unwind" {
+    fn ParamsErrorCallback(argument: *mut c_void);
+}
+
+/// Gives the portal of a Bind message its arguments while PostgreSQL still plans the statement, so that they are known after an
+/// error. Until `PortalStart` does the same, only the message's error context has them.
+pub unsafe fn attach_bind_arguments() {
+    let mut contexts = std::iter::successors(pg_sys::error_context_stack.as_ref(), |context| context.previous.as_ref());
+    let bind_callback = ParamsErrorCallback as *const ();
+    let context =
+        contexts.find(|context| context.callback.is_some_and(|callback| callback as *const () == bind_callback));
+    if let Some(data) = context.and_then(|context| context.arg.cast::<pg_sys::ParamsErrorCbData>().as_ref())
+        && let Some(portal) = pg_sys::GetPortalByName(data.portalName).as_mut()
+        && portal.status == pg_sys::PortalStatus::PORTAL_NEW
+    {
+        portal.portalParams = data.params;
+    }
+}
 
 unsafe fn get_parameters<'a>(list: ParamListInfo) -> &'a mut [ParamExternData] {
     list.as_mut().map_or(&mut [], |list| list.params.as_mut_slice(list.numParams as usize))

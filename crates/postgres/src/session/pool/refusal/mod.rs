@@ -181,6 +181,9 @@ pub unsafe fn end_refusal_at_pause() {
 /// Must run before a statement or a function call has an effect or a result. `utility_statement` is null for any other.
 #[inline]
 pub unsafe fn check_refusal(utility_statement: *const pg_sys::Node) {
+    if pg_sys::ActivePortal.is_null() && !super::is_batch_buffered() {
+        arguments::attach_bind_arguments();
+    }
     if IS_REFUSING.get()
         && !pg_sys::proc_exit_inprogress
         && utility_statement.as_ref().is_none_or(|node| node.type_ != NodeTag::T_TransactionStmt)
