@@ -25,7 +25,7 @@ use waterline_ipc::refused_statements::{Arguments, RefusedStatements, Source, St
 
 pub use self::skipped_messages::end_recording;
 use super::output::find_field;
-use super::{block, interrupts, protocol};
+use super::{block, interrupts};
 use crate::ddl;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
@@ -173,7 +173,7 @@ pub unsafe fn end_refusal_at_pause() {
     if IS_REFUSING.get() {
         // The backend does not know the size of the refused input, so any of it may have filled the TCP window.
         let min_pause = if DEADLINE.get().is_some() { REFUSAL_TIMEOUT / 2 } else { INPUT_PAUSE };
-        IS_REFUSING.set(protocol::wait_for_input(min_pause));
+        IS_REFUSING.set(skipped_messages::wait_for_batch_start(min_pause));
         DEADLINE.set(IS_REFUSING.get().then(|| DEADLINE.get().unwrap_or_else(|| Instant::now() + REFUSAL_TIMEOUT)));
     }
 }

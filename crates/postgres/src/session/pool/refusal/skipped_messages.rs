@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::ffi::{c_int, c_void};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pgrx::pg_guard;
@@ -18,6 +19,10 @@ use crate::pg::ffi::{self, call_guarded};
 use crate::pg::local::BackendLocal;
 
 const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
+/// The types of the messages that PostgreSQL skips after an error.
+const SKIPPED_TAGS: &[u8] = b"QFPBDECHdcf";
+/// The types of the messages that have no effect and no reply after ReadyForQuery: Flush, and those of a failed COPY.
+const IGNORED_TAGS: &[u8] = b"Hdcf";
 /// `PQ_LARGE_MESSAGE_LIMIT` and `PQ_SMALL_MESSAGE_LIMIT`.
 const MAX_LARGE_MESSAGE_BYTES: c_int = (1 << 30) - 2;
 const MAX_SMALL_MESSAGE_BYTES: c_int = 10_000;
@@ -95,26 +100,34 @@ unsafe extern "C-unwind" fn record_messages(_argument: *mut c_void) {
     // PostgreSQL discards a cancel request that arrives between two messages.
     pg_sys::QueryCancelHoldoffCount += 1;
     let buffer = pg_sys::makeStringInfo();
-    while let Some(tag) = read_message(buffer) {
+    while let Some(tag) = read_message(buffer, SKIPPED_TAGS) {
         let body = std::slice::from_raw_parts((*buffer).data.cast(), (*buffer).len as usize);
         STATEMENTS.borrow_mut().insert_message(tag, body, failure.is_in_block, find_source);
     }
     pg_sys::QueryCancelHoldoffCount -= 1;
 }
 
-/// Reads the next message into `buffer` and returns its type, unless it ends the skipping or the session.
-unsafe fn read_message(buffer: pg_sys::StringInfo) -> Option<u8> {
+/// Must run between two batches. Returns whether a message that is not ignored arrives before the input has paused for `min_pause`.
+pub unsafe fn wait_for_batch_start(min_pause: Duration) -> bool {
+    let buffer = pg_sys::makeStringInfo();
+    while protocol::wait_for_input(min_pause) {
+        if read_message(buffer, IGNORED_TAGS).is_none() {
+            return true;
+        }
+    }
+    false
+}
+
+/// Reads the next message into `buffer` and returns its type, if that is one of `tags`.
+unsafe fn read_message(buffer: pg_sys::StringInfo, tags: &[u8]) -> Option<u8> {
     protocol::wait_for_input_or_exit();
     call_guarded!(pq_startmsgread());
-    let max_bytes = match u8::try_from(call_guarded!(pq_peekbyte())) {
-        Ok(b'Q' | b'F' | b'P' | b'B' | b'd') => MAX_LARGE_MESSAGE_BYTES,
-        Ok(b'D' | b'E' | b'C' | b'H' | b'c' | b'f') => MAX_SMALL_MESSAGE_BYTES,
-        _ => {
-            call_guarded!(pq_endmsgread());
-            return None;
-        }
-    };
+    if !u8::try_from(call_guarded!(pq_peekbyte())).is_ok_and(|tag| tags.contains(&tag)) {
+        call_guarded!(pq_endmsgread());
+        return None;
+    }
     let tag = call_guarded!(pq_getbyte()) as u8;
+    let max_bytes = if b"QFPBd".contains(&tag) { MAX_LARGE_MESSAGE_BYTES } else { MAX_SMALL_MESSAGE_BYTES };
     // As in PostgreSQL, a truncated message or an invalid length ends the session.
     if call_guarded!(pq_getmessage(buffer, max_bytes)) != 0 {
         pg_sys::whereToSendOutput = pg_sys::CommandDest::DestNone;
