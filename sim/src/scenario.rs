@@ -66,6 +66,15 @@ pub enum Scenario {
     DeposedLeader,
     /// The log has a standby. Before the random faults, a member dies and another restarts 15 s later.
     Standby,
+    /// The log has a standby. Before the random faults, all members stop during the removal of a replaced one, which is then
+    /// deleted from the configuration.
+    InterruptedRemoval,
+}
+
+impl Scenario {
+    pub(crate) fn has_standby(self) -> bool {
+        matches!(self, Self::Standby | Self::InterruptedRemoval)
+    }
 }
 
 /// Equal for equal seeds.
@@ -87,7 +96,7 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
     // The log nodes that exist, and those that are members at the start.
     let (log_count, member_count) = match scenario {
         Scenario::GrownLog => (3, 1),
-        Scenario::Standby => (4, 3),
+        Scenario::Standby | Scenario::InterruptedRemoval => (4, 3),
         _ => [(3, 3), (5, 5), (3, 3), (5, 3)][seed as usize % 4],
     };
     let page_server_count = if matches!(scenario, Scenario::LongOutage | Scenario::StalledRebalance) { 3 } else { 2 };
@@ -106,6 +115,7 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
             | Scenario::LateLockRequests
             | Scenario::DeposedLeader
             | Scenario::Standby
+            | Scenario::InterruptedRemoval
     ) {
         &[4 << 20]
     } else {
@@ -113,6 +123,7 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
     };
     let mut settings = LogSettings {
         initial_members: names[..member_count].to_vec(),
+        deleted_node: None,
         disk_budget: DiskBudget(*world.choose_item(disk_budgets)),
         cache_bytes: *world.choose_item(&[0, 4 << 10, 1 << 20]),
         max_sync_ms: *world.choose_item(&[1, 5, 30]),
@@ -152,6 +163,7 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
         Scenario::LateLockRequests => cluster.delay_lock_requests().await,
         Scenario::DeposedLeader => cluster.expose_deposed_leader().await,
         Scenario::Standby => cluster.restart_after_loss_of_member().await,
+        Scenario::InterruptedRemoval => cluster.restart_during_removal().await,
         Scenario::GrownLog => cluster.roll_back_first_log_node().await,
     }
     cluster.start_machines("");

@@ -84,6 +84,13 @@ fn a_standby_replaces_a_dead_member() {
 }
 
 #[test]
+fn a_restart_during_a_removal_needs_no_removed_node() {
+    for seed in 0..4 {
+        run_simulation(seed, Scenario::InterruptedRemoval, None).unwrap();
+    }
+}
+
+#[test]
 fn a_grown_log_survives_an_old_disk_of_its_first_node() {
     for seed in 0..3 {
         assert!(run_simulation(seed, Scenario::GrownLog, None).unwrap().event_counts.contains_key("commits"));

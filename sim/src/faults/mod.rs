@@ -17,12 +17,12 @@ use waterline_protocol::log::ChangeMembership;
 use waterline_transcoder::TargetStore;
 use waterline_types::NodeName;
 
+use crate::PlantedFault;
 use crate::disk::Disk;
 use crate::message::Request;
 use crate::roles::log_node::{LogProcess, LogSettings, start_log_node};
 use crate::roles::{client, page_server, tiering};
 use crate::world::{Host, Network, World};
-use crate::{PlantedFault, Scenario};
 
 pub struct Cluster {
     world: Rc<World>,
@@ -51,7 +51,7 @@ impl Cluster {
             log_processes: BTreeMap::new(),
             damaged_nodes: BTreeSet::new(),
             optional_members: match world.scenario {
-                Scenario::Standby => Vec::new(),
+                scenario if scenario.has_standby() => Vec::new(),
                 _ => log_names[log_settings.initial_members.len()..].to_vec(),
             },
             log_settings,
@@ -95,7 +95,7 @@ impl Cluster {
     }
 
     pub fn are_members_confirmed(&self) -> bool {
-        if self.world.scenario == Scenario::Standby {
+        if self.world.scenario.has_standby() {
             let members = self.find_leader().map(|name| self.log_processes[&name].borrow().node.get_status().members);
             return members.is_some_and(|members| members.iter().all(|name| self.is_confirmed(name)));
         }

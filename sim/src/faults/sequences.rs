@@ -1,5 +1,7 @@
 //! Sequences of faults that random choice rarely or never reaches.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use waterline_protocol::log::ChangeMembership;
@@ -7,6 +9,7 @@ use waterline_types::NodeName;
 
 use super::Cluster;
 use crate::message::Request;
+use crate::roles::log_node::LogProcess;
 
 /// Longer than the silence after which a page server's shards are copied elsewhere.
 const LONG_OUTAGE_MS: u64 = 33_000;
@@ -61,6 +64,46 @@ impl Cluster {
         self.start_machines(&members[1]);
         self.operator.sleep_ms(1000).await;
         self.require_commits().await;
+    }
+
+    /// All members lose power once one has applied the removal of a replaced node, and one disk may be damaged. The replaced
+    /// node is deleted from the configuration, and may run again.
+    pub async fn restart_during_removal(&mut self) {
+        let world = self.world.clone();
+        self.start_machines("");
+        self.operator.sleep_ms(3000).await;
+        let replaced_name = world.choose_item(&self.log_settings.initial_members).clone();
+        self.crash_machine(&replaced_name);
+        self.operator.sleep_ms(7000).await;
+        // Without commits, no later entry records the commit of the removal.
+        world.list_machines("client").iter().for_each(|name| self.crash_machine(name));
+        let deadline_us = world.get_now_us() + 30_000_000;
+        let has_removed = |process: &Rc<RefCell<LogProcess>>| {
+            !process.borrow().node.get_consensus().get_membership().contains_key(&replaced_name)
+        };
+        while !self.log_processes.values().any(has_removed) {
+            assert!(world.get_now_us() < deadline_us, "{replaced_name} was not removed");
+            self.operator.sleep_ms(1).await;
+        }
+        let member_names: Vec<_> = self.log_processes.keys().cloned().collect();
+        member_names.iter().for_each(|name| self.crash_machine(name));
+        if world.draw_chance(0.5) {
+            let victim = world.choose_item(&member_names);
+            self.disks[victim].damage_contents(&world);
+            self.damaged_nodes.insert(victim.clone());
+        }
+        self.log_settings.deleted_node = Some(replaced_name.clone());
+        member_names.iter().for_each(|name| self.start_machines(name));
+        if world.draw_chance(0.3) {
+            self.start_machines(&replaced_name);
+        }
+        self.start_machines("client");
+        self.operator.sleep_ms(3000).await;
+        self.require_commits().await;
+        self.log_settings.deleted_node = None;
+        for process in self.log_processes.values() {
+            process.borrow_mut().node.set_configured_nodes(world.list_machines("log"), true);
+        }
     }
 
     /// Cuts off every page server. The first to go is the first to return, and so was left without a successor.

@@ -5,6 +5,7 @@
 //!
 //! "Every node" includes the configured log nodes that are not in the candidate's membership. That membership may come
 //! from an old disk, and the nodes that were added since then may have the only intact copies of later commits.
+//! It excludes a member whose removal the candidate has logged, if [`Consensus::is_removal_pending`] holds.
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
@@ -12,13 +13,15 @@ use rand::Rng;
 use waterline_protocol::log::OVERRIDE_TERM_STEP;
 use waterline_types::{NodeName, Result, error};
 
-use super::{Consensus, ELECTION_TICKS, EntryId, Envelope, PeerMessage};
-use crate::entry::Incarnation;
+use super::{Consensus, ELECTION_TICKS, EntryId, Envelope, MAX_APPEND_BYTES, PeerMessage};
+use crate::entry::{Incarnation, Payload};
 
 /// The timeout while no leader is believed to be alive. A pre-vote disturbs nothing, so it can be short.
 const LEADERLESS_TICKS: std::ops::Range<usize> = 1..7;
 /// A first campaign that takes this much longer is presumed to have split the vote. Later ones get the full timeout.
 const SPLIT_VOTE_TICKS: usize = 6;
+/// One of two members is no majority.
+const MIN_PENDING_REMOVAL_MEMBER_COUNT: usize = 4;
 
 /// The votes granted in one campaign.
 #[derive(Debug, Default)]
@@ -100,7 +103,34 @@ impl Consensus {
     fn is_ballot_unanimous(&self) -> bool {
         let has_voted =
             |name: &NodeName| self.ballot.votes.iter().any(|vote| self.peers[vote.peer_index].name == *name);
-        self.membership.keys().chain(&self.configured_nodes).all(|name| *name == self.name || has_voted(name))
+        let is_missing = |name: &&NodeName| **name != self.name && !has_voted(name);
+        self.configured_nodes.iter().find(is_missing).is_none()
+            && self.membership.keys().filter(is_missing).all(|name| self.is_removal_pending(name))
+    }
+
+    /// Returns whether an uncommitted entry removes `name` from an even number of members, at least four. A commit index
+    /// reaches the disks only with a later entry, so a restart of all members can make a committed removal look like this.
+    ///
+    /// The removal need not have committed. Each commit is on half of the members without `name`, and fewer disks are damaged.
+    fn is_removal_pending(&self, name: &NodeName) -> bool {
+        if !self.membership.len().is_multiple_of(2) || self.membership.len() < MIN_PENDING_REMOVAL_MEMBER_COUNT {
+            return false;
+        }
+        let mut index = self.raft.raft_log.committed + 1;
+        // After a read error, the election needs every member.
+        while index <= self.get_last_index()
+            && let Ok(entries) =
+                self.raft.store().read_entries(index, self.get_last_index() + 1, MAX_APPEND_BYTES as usize)
+            && let Some(last_entry) = entries.last()
+        {
+            for entry in &entries {
+                if let Ok(Payload::Membership(membership)) = Payload::decode(&entry.payload) {
+                    return !membership.contains_key(name);
+                }
+            }
+            index = last_entry.index + 1;
+        }
+        false
     }
 
     fn is_ballot_won(&self) -> bool {

@@ -198,6 +198,11 @@ impl Consensus {
         }
     }
 
+    /// Returns whether this node's disk records the commit of the last change of the members.
+    pub fn is_member_change_synced(&self) -> bool {
+        self.synced_commit_index >= self.member_change_index
+    }
+
     /// Proposes to add `name`, which must be running. The change is done when the membership contains it.
     pub fn propose_addition(&mut self, name: &NodeName) -> Result<()> {
         let peer_index = self.register_peer(name);

@@ -124,6 +124,8 @@ pub struct ConsensusOptions {
 #[derive(Debug, Default)]
 struct PendingWrite {
     last_entry: Option<EntryId>,
+    /// The commit index that the write stores, or 0.
+    commit_index: u64,
     byte_count: usize,
     /// Sent once this write is durable.
     messages: Vec<(NodeName, Envelope)>,
@@ -174,6 +176,8 @@ pub struct Consensus {
     written_hard_state: HardState,
     /// That of the last [`DiskWrite::Append`].
     written_commit_index: u64,
+    /// That of the last confirmed one.
+    synced_commit_index: u64,
     /// The last [`DiskWrite::SetSoleCopy`].
     is_sole_copy: Option<bool>,
     pending_writes: VecDeque<PendingWrite>,
@@ -237,6 +241,7 @@ impl Consensus {
             read_round: 0,
             written_hard_state: hard_state,
             written_commit_index: commit_index,
+            synced_commit_index: commit_index,
             is_sole_copy: None,
             pending_writes: VecDeque::new(),
             unsynced_bytes: 0,
@@ -304,6 +309,7 @@ impl Consensus {
     pub fn confirm_writes(&mut self, write_count: usize) {
         for write in self.pending_writes.drain(..write_count) {
             self.unsynced_bytes -= write.byte_count;
+            self.synced_commit_index = self.synced_commit_index.max(write.commit_index);
             self.output.messages.extend(write.messages);
             if let Some(entry) = write.last_entry {
                 self.raft.on_persist_entries(entry.index, entry.term);
@@ -330,6 +336,9 @@ impl Consensus {
         for entry in &entries {
             self.applied_index = entry.index;
             if let Payload::Membership(membership) = Payload::decode(&entry.payload)? {
+                if membership.len() < self.membership.len() {
+                    waterline_types::fail_points::pause_if_enabled("log_member_removal");
+                }
                 if !membership.keys().eq(self.membership.keys()) {
                     self.member_change_index = entry.index;
                 }

@@ -45,7 +45,9 @@ impl Consensus {
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return };
         let previous = EntryId { index: first.index - 1, term: self.get_entry_term(first.index - 1) };
         self.raft.raft_log.stable_entries(last.index, last.term);
+        let commit_index = self.raft.raft_log.committed;
         let pending_write = PendingWrite {
+            commit_index,
             last_entry: Some(EntryId { index: last.index, term: last.term }),
             byte_count: entries.iter().map(|entry| entry.payload.len()).sum(),
             messages: Vec::new(),
@@ -55,7 +57,6 @@ impl Consensus {
         if self.is_sole_copy.replace(is_sole_copy) != Some(is_sole_copy) {
             self.push_write(DiskWrite::SetSoleCopy(is_sole_copy), PendingWrite::default());
         }
-        let commit_index = self.raft.raft_log.committed;
         self.written_commit_index = commit_index;
         self.push_write(DiskWrite::Append { previous, entries, commit_index }, pending_write);
     }

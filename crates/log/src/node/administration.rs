@@ -108,14 +108,15 @@ impl<S, R> LogNode<S, R> {
         coordinator.hand_over(node, &self.state)
     }
 
-    /// Succeeds once the change is committed.
+    /// Succeeds once the change is committed, and a restart of all members would find it so.
     pub fn change_membership(&mut self, change: &ChangeMembership) -> Result<()> {
         self.get_leadership()?;
         let membership = self.consensus.get_membership();
         match change {
             ChangeMembership::Add(node) if !membership.contains_key(node) => self.consensus.propose_addition(node)?,
             ChangeMembership::Remove(node) if membership.contains_key(node) => self.consensus.propose_removal(node)?,
-            _ => return Ok(()),
+            _ if self.consensus.is_member_change_synced() => return Ok(()),
+            _ => {}
         }
         Err(error!(Unavailable, "the membership change is not committed yet"))
     }

@@ -32,6 +32,8 @@ type ReadCallback = Box<dyn FnOnce(Result<(&ControlState, LeaderPosition)>)>;
 #[derive(Clone)]
 pub struct LogSettings {
     pub initial_members: Vec<NodeName>,
+    /// A log node that the configuration does not list.
+    pub deleted_node: Option<NodeName>,
     pub disk_budget: DiskBudget,
     pub cache_bytes: usize,
     pub max_sync_ms: u64,
@@ -74,8 +76,10 @@ pub fn start_log_node(
         },
     };
     let mut node = LogNode::new(options, disk.recover_log(), disk.clone());
-    if host.world.scenario == Scenario::Standby {
-        node.set_configured_nodes(host.world.list_machines("log"), true);
+    if host.world.scenario.has_standby() {
+        let mut names = host.world.list_machines("log");
+        names.retain(|name| Some(name) != settings.deleted_node.as_ref());
+        node.set_configured_nodes(names, true);
     }
     let (disk_budget, max_sync_ms) = (settings.disk_budget, settings.max_sync_ms);
     let feed = Feed::new(disk.clone(), settings.cache_bytes);
@@ -156,7 +160,7 @@ impl LogProcess {
     fn tick(&mut self) {
         self.node.tick(Lsn::MAX);
         // That scenario has no member registry.
-        if self.host.world.scenario == Scenario::Standby
+        if self.host.world.scenario.has_standby()
             && let Some(plan) = self.node.get_consensus().get_unrecorded_plan().cloned()
         {
             self.node.confirm_plan(&plan);
