@@ -14,7 +14,10 @@ const PURGE_DELAY_VARIABLE: &str = "MIMALLOC_PURGE_DELAY";
 pub(super) fn configure_allocation(node: &NodeConfig) {
     let budget_bytes = node.memory_budget.as_u64();
     if budget_bytes < MIN_DELAYED_PURGE_BUDGET_BYTES
-        && matches!(node.role, Role::Compute | Role::Pageserver | Role::Transcoder | Role::Compactor | Role::Query)
+        && matches!(
+            node.role,
+            Role::Log | Role::Compute | Role::Pageserver | Role::Transcoder | Role::Compactor | Role::Query
+        )
         && std::env::var_os(PURGE_DELAY_VARIABLE).is_none()
     {
         let error = std::env::current_exe()
