@@ -62,7 +62,7 @@ fn measure_reads(name: &str, store: &Store, ids: std::ops::Range<i64>, is_presen
     let keys: Vec<Bytes> = (0..PROBE_COUNT).map(|_| build_key(&[random.random_range(ids.clone())])).collect();
     measure(name, keys.len(), || {
         keys.iter().try_for_each(|key| {
-            let read = KeyRead { table: ORDERS, key, lsn: Lsn::MAX, disk_access: DiskAccess::Blocking };
+            let read = KeyRead::new(ORDERS, key, Lsn::MAX, DiskAccess::Blocking);
             let lookup = store.get_view().read_row(&read)?;
             ensure!(
                 matches!(lookup, Lookup::Found(version) if version.is_some() == is_present),

@@ -15,6 +15,8 @@ const KEY_HASH_BYTES: u64 = 30;
 /// A cold read of a row holds a page of each column until the last one arrives.
 const COLD_READ_BYTES: u64 = MIB / 2;
 const MIN_COLD_READ_COUNT: u64 = 32;
+/// More queued replies would delay the replies to probes on the same connection.
+const MAX_REPLY_BYTES: u64 = 64 * MIB;
 /// The shares of the disk budget at which eviction starts. The rest is for merges and for versions above the watermark.
 const EVICTION_SHARES: std::ops::Range<f64> = 0.64..0.70;
 
@@ -27,6 +29,8 @@ pub struct Budget {
     pub column_disk_bytes: u64,
     /// The limit on concurrent cold reads that return rows.
     pub max_cold_read_count: usize,
+    /// The limit on the rows of large replies from the layers, and separately on those from the column files.
+    pub max_reply_bytes: u64,
 }
 
 impl Budget {
@@ -55,6 +59,7 @@ impl Budget {
             column_cache_bytes: memory_bytes / 8,
             column_disk_bytes,
             max_cold_read_count: (memory_bytes / 8 / COLD_READ_BYTES).max(MIN_COLD_READ_COUNT) as usize,
+            max_reply_bytes: (memory_bytes / 16).min(MAX_REPLY_BYTES),
         }
     }
 }

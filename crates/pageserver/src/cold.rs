@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
-use waterline_columnar::{ColumnStore, GET_COUNTER, View};
+use waterline_columnar::{ColumnStore, GET_COUNTER, ReserveMemory, View};
 use waterline_protocol::page::{LocateVersions, VersionLocation};
 use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 
@@ -90,10 +90,15 @@ impl ColdReader {
         view.get_lsn() <= lsn && !view.with_max_commit_lsn(horizon).may_contain_key(table, key)
     }
 
-    pub async fn read_rows(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {
+    /// See [`View::get_rows_with_locations`] for `reserve_memory`.
+    pub async fn read_rows(
+        &self,
+        read: &ColdRead,
+        reserve_memory: ReserveMemory<'_>,
+    ) -> Result<Vec<Option<RowVersion>>> {
         let start = std::time::Instant::now();
         let get_counter = metrics::counter!("waterline_pageserver_cold_gets_total");
-        let counted_read = GET_COUNTER.scope(get_counter, self.read_column_files(read));
+        let counted_read = GET_COUNTER.scope(get_counter, self.read_column_files(read, reserve_memory));
         let timed_read = async {
             tokio::time::timeout(COLD_READ_TIMEOUT, counted_read).await.map_err(|_| {
                 metrics::counter!("waterline_pageserver_cold_read_timeouts_total").increment(1);
@@ -122,11 +127,15 @@ impl ColdReader {
         self.key_prefetcher.prefetch_greatest_keys(&self.get_newest_view(), horizon).await;
     }
 
-    async fn read_column_files(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {
+    async fn read_column_files(
+        &self,
+        read: &ColdRead,
+        reserve_memory: ReserveMemory<'_>,
+    ) -> Result<Vec<Option<RowVersion>>> {
         let _permit = if read.returns_rows { &self.row_permits } else { &self.check_permits }.acquire().await;
         let view = self.column_store.view_at(read.lsn).await?.with_max_commit_lsn(read.horizon);
         if read.returns_rows {
-            let rows = view.get_rows_with_locations(read.table, &read.keys).await?;
+            let rows = view.get_rows_with_locations(read.table, &read.keys, reserve_memory).await?;
             let mut row_locations = self.row_locations.lock();
             let versions = read.keys.iter().zip(rows).map(|(key, row)| {
                 let (version, location) = row?;

@@ -14,6 +14,7 @@ mod reads;
 mod recovery;
 mod replay;
 mod replica_copy;
+mod reply_memory;
 mod resident;
 mod resident_transfer;
 mod row_locations;

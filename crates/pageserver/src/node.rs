@@ -25,6 +25,7 @@ use crate::load::monitor_load;
 use crate::locks::LockTable;
 use crate::peers::Peers;
 use crate::replay::{Replayer, get_assigned_shards};
+use crate::reply_memory::ReplyBudget;
 use crate::saved_manifest::SavedManifest;
 use crate::server::{Server, reject_request};
 use crate::store::Store;
@@ -205,6 +206,7 @@ impl Node {
             store,
             cold,
             locks,
+            ReplyBudget::new(self.budget.max_reply_bytes),
             request_runtime.clone(),
             manifest.watermark,
             timeline,

@@ -2,9 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use futures::FutureExt;
+use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_protocol::change_batch::{Change, ChangeBatchBuilder};
 use waterline_protocol::page::{
@@ -14,18 +18,15 @@ use waterline_protocol::transport::Responder;
 use waterline_types::{Direction, Error, ErrorKind, Lsn, Result, RowVersion, TableId, error};
 
 use crate::cold::ColdRead;
+use crate::reply_memory::ReservedReply;
 use crate::server::Server;
 use crate::store::{DiskAccess, Entry, KeyRead, Lookup, RowCacheWriter, ScanBounds, View};
 
-/// Bounds the replies to `GetChanges` that other threads are building. Each is then copied to its connection's queue.
-static CHANGES_KIB_PERMITS: Semaphore = Semaphore::const_new(16 << 10);
-/// A reply without those permits, or for a congested connection, ends with the row that reaches this size.
-const UNBUDGETED_CHANGES_BYTES: usize = 32 << 10;
 /// A larger request is executed on another thread, so that it does not delay its connection's other requests.
 const MAX_INLINE_KEY_COUNT: usize = 256;
 const MAX_INLINE_ROW_BYTES: usize = 1024 * 1024;
 const MAX_INLINE_CHANGE_COUNT: u32 = 1024;
-/// The limit on requests that wait for the local disk, and separately on those that wait for the column files.
+/// The limit on requests that wait for the local disk, and separately on those that wait for the column files or memory.
 const MAX_PENDING_READ_COUNT: usize = 32 * 1024;
 
 static SCAN_COUNTER: LazyLock<metrics::Counter> =
@@ -62,30 +63,83 @@ pub struct PointRead<'a> {
 type PendingRead = (ColdRead, Vec<(usize, bool)>);
 type Versions = Vec<Option<RowVersion>>;
 
+/// A read of rows that continues on another task.
+struct RowRead<R> {
+    /// The fields of each [`PointRead`].
+    keys: Vec<(TableId, Bytes, bool)>,
+    lsn: Lsn,
+    reply: ReservedReply<R>,
+    build_reply: Box<dyn FnOnce(Result<Versions>) -> Result<R> + Send>,
+}
+
+impl<R: Serialize> RowRead<R> {
+    fn send_reply(self, result: Result<Versions>) {
+        self.reply.send((self.build_reply)(result));
+    }
+}
+
 impl Server {
-    /// Passes the versions at `lsn` to `reply`: at once, or from another task if it needs the disk or the column files.
-    pub fn read_rows<'a>(
+    /// Replies with the versions at `lsn`: at once, or from another task if it needs memory, the disk or the column files.
+    pub fn read_rows<'a, R: Serialize + 'static>(
         self: &Arc<Self>,
         view: Arc<View>,
         reads: impl ExactSizeIterator<Item = PointRead<'a>> + Clone,
         lsn: Lsn,
-        reply: impl FnOnce(Result<Versions>) + Send + 'static,
+        responder: Responder<R>,
+        build_reply: impl FnOnce(Result<Versions>) -> Result<R> + Send + 'static,
     ) {
         self.usage.sample_reads(reads.clone().filter(|read| read.returns_row).map(|read| read.table));
-        if reads.len() <= MAX_INLINE_KEY_COUNT {
-            match self.read_layers(&view, reads.clone(), lsn, DiskAccess::NonBlocking) {
-                Err(error) if error.kind == ErrorKind::Unavailable => {}
-                result => return self.finish_reads(view.get_row_cache_writer(), result, reply),
-            }
+        let reply = ReservedReply::new(responder);
+        let is_inline = reads.len() <= MAX_INLINE_KEY_COUNT;
+        let result =
+            match is_inline.then(|| self.read_layers(&view, reads.clone(), lsn, DiskAccess::NonBlocking, &reply)) {
+                Some(Ok((versions, pending_reads))) if pending_reads.is_empty() => {
+                    return reply.send(build_reply(Ok(versions)));
+                }
+                Some(Err(error)) if error.kind == ErrorKind::Unavailable => None,
+                result => result,
+            };
+        let keys = reads.map(|read| (read.table, read.key.clone(), read.returns_row)).collect();
+        let read = RowRead { keys, lsn, reply, build_reply: Box::new(build_reply) };
+        match result {
+            Some(result) => self.finish_reads(read, view.get_row_cache_writer(), result),
+            None => self.spawn_layer_read(read, view),
         }
-        let reads: Vec<_> = reads.map(|read| (read.table, read.key.clone(), read.returns_row)).collect();
-        let server = Arc::clone(self);
-        let cache_writer = view.get_row_cache_writer();
-        let read_layers = move |server: &Self| {
-            let reads = reads.iter().map(|&(table, ref key, returns_row)| PointRead { table, key, returns_row });
-            server.read_layers(&view, reads, lsn, DiskAccess::Blocking)
+    }
+
+    fn spawn_layer_read<R: Serialize + 'static>(self: &Arc<Self>, read: RowRead<R>, view: Arc<View>) {
+        let permit = match self.disk_read_limit.acquire_permit("its disk") {
+            Ok(permit) => permit,
+            Err(error) => return read.send_reply(Err(error)),
         };
-        self.spawn_disk_read(read_layers, move |result| server.finish_reads(cache_writer, result, reply));
+        let server = Arc::clone(self);
+        tokio::task::spawn_blocking(move || {
+            let reads = read.keys.iter().map(|&(table, ref key, returns_row)| PointRead { table, key, returns_row });
+            let result = server.read_layers(&view, reads, read.lsn, DiskAccess::Blocking, &read.reply);
+            server.finish_reads(read, view.get_row_cache_writer(), result);
+            drop(permit);
+        });
+    }
+
+    /// Waits until `reply` has the memory that it lacked.
+    async fn wait_for_reply_memory<R: Serialize>(&self, reply: &mut ReservedReply<R>) -> Result<()> {
+        let (_permit, is_cold) = (self.memory_wait_limit.acquire_permit("memory")?, reply.is_cold());
+        let wait = pin!(reply.wait_for_memory(&self.reply_budget).map(Ok));
+        if is_cold { self.cold.column_store.get_outage_limit().limit_wait(wait).await } else { wait.await }
+    }
+
+    /// Restarts `read` if it has failed for lack of memory.
+    fn fail_read<R: Serialize + 'static>(self: &Arc<Self>, mut read: RowRead<R>, error: Error) {
+        if !read.reply.needs_memory() {
+            return read.send_reply(Err(error));
+        }
+        let server = Arc::clone(self);
+        self.background_runtime.spawn(async move {
+            match server.wait_for_reply_memory(&mut read.reply).await {
+                Ok(()) => server.spawn_layer_read(read, server.store.get_view()),
+                Err(error) => read.send_reply(Err(error)),
+            }
+        });
     }
 
     /// Runs `read` on a thread that may block, and passes its result to `reply`.
@@ -122,6 +176,7 @@ impl Server {
         reads: impl ExactSizeIterator<Item = PointRead<'a>>,
         lsn: Lsn,
         disk_access: DiskAccess,
+        reply: &ReservedReply<impl Serialize>,
     ) -> Result<(Versions, Vec<PendingRead>)> {
         let key_count = reads.len();
         let mut row_bytes = 0;
@@ -129,7 +184,16 @@ impl Server {
         let mut pending_reads = BTreeMap::<(TableId, bool), PendingRead>::new();
         for PointRead { table, key, returns_row } in reads {
             self.check_attachment_loaded(view, table)?;
-            versions.push(match view.read_row(&KeyRead { table, key, lsn, disk_access })? {
+            let read_count = versions.len() + 1;
+            let reserve_memory = &|added_bytes: usize| {
+                let byte_count = row_bytes + added_bytes;
+                if disk_access == DiskAccess::NonBlocking && byte_count > MAX_INLINE_ROW_BYTES {
+                    return Err(error!(Unavailable, "the reply would copy {byte_count} bytes"));
+                }
+                let expected_bytes = (byte_count * key_count / read_count).min(MAX_REPLY_ROW_BYTES);
+                reply.try_reserve(&self.reply_budget, byte_count, expected_bytes)
+            };
+            versions.push(match view.read_row(&KeyRead { table, key, lsn, disk_access, reserve_memory })? {
                 Lookup::Found(Some(version)) if !returns_row => Some(RowVersion { row: Bytes::new(), ..version }),
                 Lookup::Found(version) => version,
                 Lookup::Cold { horizon, .. } if self.cold.is_key_absent(table, key, horizon, lsn) => None,
@@ -143,31 +207,31 @@ impl Server {
                 }
             });
             row_bytes += count_row_bytes(&versions[versions.len() - 1..]);
-            if disk_access == DiskAccess::NonBlocking && row_bytes > MAX_INLINE_ROW_BYTES {
-                return Err(error!(Unavailable, "the reply would copy {row_bytes} bytes"));
-            }
             check_reply_size(key_count, row_bytes)?;
         }
         Ok((versions, pending_reads.into_values().collect()))
     }
 
-    fn finish_reads(
+    fn finish_reads<R: Serialize + 'static>(
         self: &Arc<Self>,
+        mut read: RowRead<R>,
         cache_writer: RowCacheWriter,
         layer_result: Result<(Versions, Vec<PendingRead>)>,
-        reply: impl FnOnce(Result<Versions>) + Send + 'static,
     ) {
         match layer_result {
-            Err(error) => reply(Err(convert_layer_error(error))),
-            Ok((versions, pending_reads)) if pending_reads.is_empty() => reply(Ok(versions)),
+            Err(error) => self.fail_read(read, convert_layer_error(error)),
+            Ok((versions, pending_reads)) if pending_reads.is_empty() => read.send_reply(Ok(versions)),
             Ok((versions, pending_reads)) => {
                 let permit = match self.cold_read_limit.acquire_permit("the object store") {
                     Ok(permit) => permit,
-                    Err(error) => return reply(Err(error)),
+                    Err(error) => return read.send_reply(Err(error)),
                 };
                 let server = Arc::clone(self);
                 self.background_runtime.spawn(async move {
-                    reply(server.complete_cold_reads(&cache_writer, pending_reads, versions).await);
+                    match server.complete_cold_reads(&cache_writer, pending_reads, versions, &mut read.reply).await {
+                        Ok(versions) => read.send_reply(Ok(versions)),
+                        Err(error) => server.fail_read(read, error),
+                    }
                     drop(permit);
                 });
             }
@@ -179,8 +243,18 @@ impl Server {
         cache_writer: &RowCacheWriter,
         reads: Vec<PendingRead>,
         mut versions: Versions,
+        reply: &mut ReservedReply<impl Serialize>,
     ) -> Result<Versions> {
-        let results = futures::future::try_join_all(reads.iter().map(|(read, _)| self.cold.read_rows(read))).await?;
+        let (key_count, layer_bytes) = (versions.len(), count_row_bytes(&versions));
+        reply.try_reserve_cold(&self.reply_budget, layer_bytes)?;
+        let estimated_bytes = AtomicUsize::new(layer_bytes);
+        let reserve_memory = |added_bytes: usize| {
+            let byte_count = estimated_bytes.fetch_add(added_bytes, Ordering::Relaxed) + added_bytes;
+            check_reply_size(key_count, byte_count)?;
+            reply.try_reserve(&self.reply_budget, byte_count, byte_count)
+        };
+        let cold_reads = reads.iter().map(|(read, _)| self.cold.read_rows(read, &reserve_memory));
+        let results = futures::future::try_join_all(cold_reads).await?;
         for ((read, targets), rows) in reads.into_iter().zip(results) {
             self.usage.record_cold_reads(read.table, rows.iter().flatten().count());
             for ((key, (index, is_newest)), version) in read.keys.iter().zip(targets).zip(rows) {
@@ -191,7 +265,10 @@ impl Server {
                 versions[index] = version;
             }
         }
-        check_reply_size(versions.len(), count_row_bytes(&versions))?;
+        // A row may be larger than the average of its row group.
+        let row_bytes = count_row_bytes(&versions);
+        check_reply_size(key_count, row_bytes)?;
+        reply.try_reserve(&self.reply_budget, row_bytes, row_bytes)?;
         Ok(versions)
     }
 
@@ -199,30 +276,50 @@ impl Server {
     /// a base position is not short, because it may skip any number of older versions.
     pub fn send_changes(self: &Arc<Self>, request: GetChanges, responder: Responder<Changes>) {
         SCAN_COUNTER.increment(1);
-        let view = self.store.get_view();
+        let (view, mut reply) = (self.store.get_view(), ReservedReply::new(responder));
         let is_bounded = request.base_lsn.is_none() || request.range.get_single_shard().is_some();
         if request.max_count <= MAX_INLINE_CHANGE_COUNT && is_bounded {
-            match self.get_changes(&view, &request, DiskAccess::NonBlocking, request.get_max_reply_bytes()) {
+            match self.get_changes(&view, &request, DiskAccess::NonBlocking, &reply) {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
-                result => return responder.send(result),
+                Err(_) if reply.needs_memory() => return self.restart_scan(request, reply),
+                result => return reply.send(result),
             }
         }
-        let size_kib = (request.get_max_reply_bytes() >> 10) as u32;
-        let permit = CHANGES_KIB_PERMITS.try_acquire_many(size_kib).ok().filter(|_| !responder.is_congested());
-        let max_bytes = if permit.is_some() { request.get_max_reply_bytes() } else { UNBUDGETED_CHANGES_BYTES };
-        let scan = move |server: &Self| server.get_changes(&view, &request, DiskAccess::Blocking, max_bytes);
-        self.spawn_disk_read(scan, |result| {
-            responder.send(result);
+        self.spawn_scan(request, reply, view);
+    }
+
+    fn spawn_scan(self: &Arc<Self>, request: GetChanges, mut reply: ReservedReply<Changes>, view: Arc<View>) {
+        let permit = match self.disk_read_limit.acquire_permit("its disk") {
+            Ok(permit) => permit,
+            Err(error) => return reply.send(Err(error)),
+        };
+        let server = Arc::clone(self);
+        tokio::task::spawn_blocking(move || {
+            match server.get_changes(&view, &request, DiskAccess::Blocking, &reply) {
+                Err(_) if reply.needs_memory() => server.restart_scan(request, reply),
+                result => reply.send(result),
+            }
             drop(permit);
         });
     }
 
+    fn restart_scan(self: &Arc<Self>, request: GetChanges, mut reply: ReservedReply<Changes>) {
+        let server = Arc::clone(self);
+        self.background_runtime.spawn(async move {
+            match server.wait_for_reply_memory(&mut reply).await {
+                Ok(()) => server.spawn_scan(request, reply, server.store.get_view()),
+                Err(error) => reply.send(Err(error)),
+            }
+        });
+    }
+
+    /// The reply ends before the first change for which `reply` has no memory, and fails if it would be empty.
     fn get_changes(
         &self,
         view: &View,
         request: &GetChanges,
         disk_access: DiskAccess,
-        max_bytes: usize,
+        reply: &ReservedReply<Changes>,
     ) -> Result<Changes> {
         let GetChanges { table, shards, lsn, tiered_lsn, direction, .. } = *request;
         self.check_attachment_loaded(view, table)?;
@@ -241,8 +338,14 @@ impl Server {
         let mut changes = ChangeBatchBuilder::default();
         let mut change_count = 0;
         let mut has_deletions = false;
+        let (max_bytes, mut reservation_result) = (request.get_max_reply_bytes(), Ok(()));
         let mut push_change = |Entry { key, lsn, row }: Entry<'_>| {
             if change_count >= request.max_count.max(1) || changes.get_byte_count() >= max_bytes {
+                return ControlFlow::Break(());
+            }
+            let byte_count = changes.get_byte_count() + row.map_or(0, <[u8]>::len);
+            if let Err(error) = reply.try_reserve(&self.reply_budget, byte_count, byte_count) {
+                reservation_result = Err(error);
                 return ControlFlow::Break(());
             }
             change_count += 1;
@@ -264,6 +367,9 @@ impl Server {
                 (flow.is_continue(), false)
             }
         };
+        if change_count == 0 {
+            reservation_result?;
+        }
         let mut lacks_cold_rows = false;
         if request.base_lsn.is_none() && base_lsn > Lsn::ZERO {
             let files = self.cold.get_newest_view();
@@ -297,7 +403,7 @@ pub fn trace_versions(view: &View, request: &TraceVersions) -> Lsn {
         if lsn <= base_lsn {
             break;
         }
-        match view.read_row(&KeyRead { table, key, lsn: Lsn(lsn.0 - 1), disk_access: DiskAccess::NonBlocking }) {
+        match view.read_row(&KeyRead::new(table, key, Lsn(lsn.0 - 1), DiskAccess::NonBlocking)) {
             Ok(Lookup::Found(Some(version))) => lsn = version.lsn,
             _ => break,
         }

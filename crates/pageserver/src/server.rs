@@ -10,13 +10,14 @@ use waterline_protocol::page::{
     Contention, GetWaitEdges, LockReply, LockWait, PageRequest, ReadValidation, ValidateReads,
 };
 use waterline_protocol::transport::Responder;
-use waterline_types::{Error, Lsn, Result, error};
+use waterline_types::{Error, ErrorKind, Lsn, Result, error};
 
 use crate::background::purge_layers;
 use crate::cold::ColdReader;
 use crate::deferred_requests::DeferredRequests;
 use crate::locks::{Completion, ConflictPolls, LockTable};
 use crate::reads::{PointRead, ReadLimit, check_ranges_unchanged, trace_versions};
+use crate::reply_memory::ReplyBudget;
 use crate::resident::ResidentLoader;
 use crate::saved_manifest::SavedManifest;
 use crate::store::{SavedStore, Store};
@@ -44,6 +45,8 @@ pub struct Server {
     pub cold: ColdReader,
     pub disk_read_limit: ReadLimit,
     pub cold_read_limit: ReadLimit,
+    pub memory_wait_limit: ReadLimit,
+    pub reply_budget: ReplyBudget,
     pub usage: UsageTracker,
     pub background_runtime: Handle,
     pub request_runtime: Handle,
@@ -62,10 +65,12 @@ pub struct Server {
 
 impl Server {
     /// Must be called on the background runtime.
+    #[expect(clippy::too_many_arguments)]
     pub fn new(
         store: Store,
         cold: ColdReader,
         locks: Locks,
+        reply_budget: ReplyBudget,
         request_runtime: Handle,
         applied_lsn: Lsn,
         timeline: u64,
@@ -82,6 +87,8 @@ impl Server {
             cold,
             disk_read_limit: ReadLimit::default(),
             cold_read_limit: ReadLimit::default(),
+            memory_wait_limit: ReadLimit::default(),
+            reply_budget,
             background_runtime: Handle::current(),
             request_runtime,
             usage: UsageTracker::new(),
@@ -175,7 +182,7 @@ impl Server {
         match request {
             PageRequest::Read(read, responder) => {
                 let reads = read.keys.iter().map(|key| PointRead { table: read.table, key, returns_row: true });
-                self.read_rows(self.store.get_view(), reads, read.lsn, |versions| responder.send(versions));
+                self.read_rows(self.store.get_view(), reads, read.lsn, responder, |versions| versions);
             }
             PageRequest::GetChanges(request, responder) => self.send_changes(request, responder),
             PageRequest::GetLayerSummary(request, responder) => responder.send(self.summarize_layers(&request)),
@@ -279,12 +286,16 @@ impl Server {
         });
         let insert_check = (request.wait == LockWait::NeverAndOnlyIfAbsent)
             .then(|| (Arc::clone(self), request.transaction, request.request_number, grant.arrival_number));
-        self.read_rows(view, reads, applied_lsn, move |versions| {
+        self.read_rows(view, reads, applied_lsn, responder, move |versions| {
             let has_duplicate = versions.iter().flatten().any(Option::is_some);
             if let Some((server, id, number, arrival_number)) = insert_check.filter(|_| has_duplicate) {
                 server.update_locks(|locks| locks.release_insert_check(id, number, arrival_number));
             }
-            responder.send(versions.map(|versions| grant.into_reply(applied_lsn, versions)));
+            match versions {
+                // Eviction has passed `applied_lsn` while the read waited for memory. A retry gets a later position.
+                Err(error) if error.kind == ErrorKind::BelowHorizon => Err(error!(Unavailable, "{error}")),
+                versions => versions.map(|versions| grant.into_reply(applied_lsn, versions)),
+            }
         });
     }
 

@@ -75,7 +75,7 @@ impl RowStore {
 
     /// `expected` is the version of `key` at the applied position `lsn`.
     pub fn check_row(&self, key: &Bytes, lsn: Lsn, expected: Option<&Account>) {
-        let read = KeyRead { table: TABLE, key, lsn, disk_access: DiskAccess::Blocking };
+        let read = KeyRead::new(TABLE, key, lsn, DiskAccess::Blocking);
         let lookup = match self.store.get_view().read_row(&read) {
             Err(error) if error.kind == ErrorKind::BelowHorizon && lsn < self.watermark.lsn => return,
             result => result.expect("a read at or above the watermark succeeds"),

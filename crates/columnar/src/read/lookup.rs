@@ -34,6 +34,9 @@ const MAX_KEY_PAGES_PER_ROUND: usize = 32;
 /// More keys of one row group are located in its contiguous key pages.
 const MAX_SPARSE_PROBE_COUNT: usize = 16;
 
+pub type ReserveMemory<'a> = &'a (dyn Fn(usize) -> Result<()> + Sync);
+const NO_RESERVATION: ReserveMemory<'static> = &|_| Ok(());
+
 #[derive(Clone, Copy)]
 struct Probe<'a> {
     /// The index in the caller's list.
@@ -67,6 +70,7 @@ struct Search<'a> {
     purpose: Purpose,
     /// If so, a filter is worth a round trip, and values are not fetched before the key is found.
     expects_absence: bool,
+    reserve_memory: ReserveMemory<'a>,
 }
 
 type ProbesByFile<'a> = foldhash::HashMap<FileId, (&'a DataFile, Vec<Probe<'a>>)>;
@@ -76,20 +80,25 @@ type Matches = Vec<(usize, Match)>;
 impl View {
     /// Returns the visible version of each key.
     pub async fn get_rows(&self, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<RowVersion>>> {
-        let rows = self.get_rows_with_locations(table, keys).await?;
+        let rows = self.get_rows_with_locations(table, keys, NO_RESERVATION).await?;
         Ok(rows.into_iter().map(|row| Some(row?.0)).collect())
     }
 
     /// Like [`Self::get_rows`]. A location may be in a history file.
+    ///
+    /// `reserve_memory` receives the estimated size of each set of rows before it is fetched. Its error ends the read.
     pub async fn get_rows_with_locations(
         &self,
         table: TableId,
         keys: &[Bytes],
+        reserve_memory: ReserveMemory<'_>,
     ) -> Result<Vec<Option<(RowVersion, RowLocation)>>> {
         if let [key] = keys {
             self.prefetch_from_next_partitions(table, key);
         }
-        let matches = self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), Purpose::Rows).await?;
+        let matches = self
+            .find_matches(table, keys.iter().map(|key| (key, None)).collect(), Purpose::Rows, reserve_memory)
+            .await?;
         Ok(matches
             .into_iter()
             .map(|found| found.map(|Match { lsn, row, location }| (RowVersion { lsn, row }, location)))
@@ -101,23 +110,30 @@ impl View {
         let read_row = |partition| {
             let view = self.clone();
             let key = key.clone();
-            async move { view.find_matches(partition, vec![(&key, None)], Purpose::Rows).await }
+            async move { view.find_matches(partition, vec![(&key, None)], Purpose::Rows, NO_RESERVATION).await }
         };
         spawn_prefetches(partitions.into_iter().map(read_row).collect());
     }
 
     /// Returns the LSN of the visible version of each key, without reading the rows.
     pub async fn get_versions(&self, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<Lsn>>> {
-        let matches =
-            self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), Purpose::Existence).await?;
+        let matches = self
+            .find_matches(table, keys.iter().map(|key| (key, None)).collect(), Purpose::Existence, NO_RESERVATION)
+            .await?;
         Ok(matches.into_iter().map(|found| Some(found?.lsn)).collect())
     }
 
     /// Returns the location of the visible version of each key. A key that comes with an LSN matches only that
     /// version, which the caller must know to be visible: its deletes are not read.
     pub async fn locate_rows(&self, table: TableId, keys: &[(Bytes, Option<Lsn>)]) -> Result<Vec<Option<RowLocation>>> {
-        let matches =
-            self.find_matches(table, keys.iter().map(|(key, lsn)| (key, *lsn)).collect(), Purpose::Locations).await?;
+        let matches = self
+            .find_matches(
+                table,
+                keys.iter().map(|(key, lsn)| (key, *lsn)).collect(),
+                Purpose::Locations,
+                NO_RESERVATION,
+            )
+            .await?;
         Ok(matches.into_iter().map(|found| Some(found?.location)).collect())
     }
 
@@ -129,7 +145,8 @@ impl View {
         indexes: impl Iterator<Item = usize>,
     ) -> Result<Vec<(usize, RowLocation)>> {
         let probes = indexes.map(|index| Probe { index, key: &keys[index].0, known_lsn: keys[index].1 }).collect();
-        let search = Search { view: self, purpose: Purpose::Locations, expects_absence: false };
+        let search =
+            Search { view: self, purpose: Purpose::Locations, expects_absence: false, reserve_memory: NO_RESERVATION };
         let matches = search.search_file(file, probes).await?;
         Ok(matches.into_iter().map(|(index, found)| (index, found.location)).collect())
     }
@@ -143,6 +160,7 @@ impl View {
         table: TableId,
         keys: Vec<(&'a Bytes, Option<Lsn>)>,
         purpose: Purpose,
+        reserve_memory: ReserveMemory<'a>,
     ) -> Result<Vec<Option<Match>>> {
         let mut matches = vec![None; keys.len()];
         let Some(files) = self.get_table_files(table) else { return Ok(matches) };
@@ -170,7 +188,7 @@ impl View {
                 );
             }
         }
-        let search = Search { view: self, purpose, expects_absence: true };
+        let search = Search { view: self, purpose, expects_absence: true, reserve_memory };
         let mut deferred_files = ProbesByFile::default();
         if !rewrite_files.is_empty() {
             deferred_files =
@@ -346,9 +364,11 @@ impl Search<'_> {
             .map(|&(page, _)| group.to_positions(&group.get_key_page_rows(page..page + 1)))
             .collect();
         let read_deletes = || self.view.read_deleted_positions(group.file.name, &unknown_ranges);
+        let reserve_rows = |row_count: usize| (self.reserve_memory)(row_count * group.estimate_row_bytes() as usize);
         let (mut pages, deleted_positions) = if self.expects_absence {
             (group.load_key_pages(&key_pages, &[]).await?, None)
         } else {
+            reserve_rows(probes_by_page.iter().map(|(_, probes)| probes.len()).sum())?;
             try_join(group.load_key_pages(&key_pages, &columns), read_deletes().map_ok(Some)).await?
         };
 
@@ -365,6 +385,9 @@ impl Search<'_> {
         let first_position = group.get_row_group().first_position;
         hits.retain(|&(_, row)| deleted_positions.binary_search(&(first_position + row as u64)).is_err());
 
+        if self.expects_absence {
+            reserve_rows(hits.len())?;
+        }
         // Hits ascend, so those that share all their pages are adjacent.
         let mut runs = Vec::new();
         let mut remaining_hits = &hits[..];

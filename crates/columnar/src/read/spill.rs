@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
@@ -23,6 +24,38 @@ const MAX_READING_KIB: u32 = 16 << 10;
 const OWN_BUFFER_KIB: usize = 2 << 10;
 /// The file system frees only whole blocks.
 const ALIGNMENT_BYTES: u64 = 4096;
+
+/// The limit on the temporary files of all merges of the process, and their current size.
+static MAX_SPILLED_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
+static SPILLED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Makes a merge fail with `DiskFull` before the process's temporary files exceed `disk_budget_bytes`.
+pub fn set_spill_limit(disk_budget_bytes: u64) {
+    MAX_SPILLED_BYTES.store(disk_budget_bytes, Ordering::Relaxed);
+}
+
+/// A part of `SPILLED_BYTES`.
+struct DiskReservation(u64);
+
+impl DiskReservation {
+    fn try_new(byte_count: u64) -> Result<Self> {
+        let max_bytes = MAX_SPILLED_BYTES.load(Ordering::Relaxed);
+        let add_bytes = |used_bytes: u64| Some(used_bytes + byte_count).filter(|&sum| sum <= max_bytes);
+        match SPILLED_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes) {
+            Ok(_) => Ok(Self(byte_count)),
+            Err(_) => Err(error!(
+                DiskFull,
+                "the temporary files of scans that merge column files exceed the node's disk_budget of {max_bytes} bytes"
+            )),
+        }
+    }
+}
+
+impl Drop for DiskReservation {
+    fn drop(&mut self) {
+        SPILLED_BYTES.fetch_sub(self.0, Ordering::Relaxed);
+    }
+}
 
 pub(super) struct MergeBudget {
     read_permits: Semaphore,
@@ -68,11 +101,11 @@ impl MergeBudget {
             lengths.push_back(compressed.len());
             content.extend_from_slice(&compressed);
         }
-        let allocated_bytes = (content.len() as u64).next_multiple_of(ALIGNMENT_BYTES);
-        let (file, start) = self.allocate_range(allocated_bytes).map_err(convert_file_error)?;
+        let reservation = DiskReservation::try_new((content.len() as u64).next_multiple_of(ALIGNMENT_BYTES))?;
+        let (file, start) = self.allocate_range(reservation.0).map_err(convert_file_error)?;
         file.write_all_at(&content, start).map_err(convert_file_error)?;
         metrics::counter!("waterline_column_spilled_bytes_total").increment(content.len() as u64);
-        Ok(Box::new(SpilledBlocks { file, start, allocated_bytes, next_offset: start, lengths }))
+        Ok(Box::new(SpilledBlocks { file, start, reservation, next_offset: start, lengths }))
     }
 
     fn allocate_range(&self, size_bytes: u64) -> std::io::Result<(Arc<File>, u64)> {
@@ -108,7 +141,7 @@ impl Iterator for ReservedBlocks {
 struct SpilledBlocks {
     file: Arc<File>,
     start: u64,
-    allocated_bytes: u64,
+    reservation: DiskReservation,
     next_offset: u64,
     lengths: VecDeque<usize>,
 }
@@ -136,6 +169,6 @@ impl Drop for SpilledBlocks {
     fn drop(&mut self) {
         // After a failure, the space is freed at the end of the scan.
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let _ = fallocate(&*self.file, flags, self.start, self.allocated_bytes);
+        let _ = fallocate(&*self.file, flags, self.start, self.reservation.0);
     }
 }

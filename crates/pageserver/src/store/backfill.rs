@@ -152,9 +152,9 @@ impl View {
     ) -> Result<ControlFlow<()>> {
         self.get_horizon(&bounds.shards)?;
         self.scan_stack(bounds, false, |entry| {
-            let read = KeyRead { table: bounds.table, key: entry.key, lsn: entry.lsn, disk_access: bounds.disk_access };
+            let read = KeyRead::new(bounds.table, entry.key, entry.lsn, bounds.disk_access);
             let hash = KeyHash::new(read.table, read.key);
-            let mut is_replaced = self.active.probe_key(&read, hash).has_newer_version;
+            let mut is_replaced = self.active.probe_key(&read, hash)?.has_newer_version;
             for (_, layer) in self.find_layers(read.table, read.key, ShardId::for_key(read.key)) {
                 is_replaced = is_replaced || layer.probe_key(&read, hash)?.has_newer_version;
             }

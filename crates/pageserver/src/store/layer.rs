@@ -94,6 +94,7 @@ impl Layer {
             return Ok(None);
         }
         let handle = block.pages.find_target(key, lsn).expect("a block ends with its last page");
+        (read.reserve_memory)(handle.uncompressed_length as usize)?;
         let page = self.get_page(handle, true, read.disk_access)?;
         let entry = page.get_entry(page.seek_entry(key, lsn));
         Ok((entry.key == key).then(|| Version { lsn: entry.lsn, row: entry.row.map(|row| page.share_bytes(row)) }))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use parking_lot::{Mutex, RwLock};
-use waterline_types::{Lsn, TableId};
+use waterline_types::{Lsn, Result, TableId};
 
 use super::filter::KeyHash;
 use super::key_index::KeyIndex;
@@ -185,18 +185,19 @@ impl MemoryTable {
     }
 
     #[inline]
-    pub fn probe_key(&self, read: &KeyRead<'_>, hash: KeyHash) -> Probe {
+    pub fn probe_key(&self, read: &KeyRead<'_>, hash: KeyHash) -> Result<Probe> {
         let KeyRead { table, key, lsn, .. } = *read;
         let contents = self.contents.read();
         let mut probe = Probe::default();
-        let Some(key_offset) = contents.find_key(table, key, hash) else { return probe };
+        let Some(key_offset) = contents.find_key(table, key, hash) else { return Ok(probe) };
         for entry in contents.arena.iter_versions(key_offset) {
             if entry.lsn <= lsn {
+                (read.reserve_memory)(entry.row.map_or(0, <[u8]>::len))?;
                 probe.version = Some(Version { lsn: entry.lsn, row: entry.row.map(Bytes::copy_from_slice) });
                 break;
             }
             probe.has_newer_version = true;
         }
-        probe
+        Ok(probe)
     }
 }

@@ -74,12 +74,21 @@ pub struct StoreOptions {
     pub index_budget_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct KeyRead<'a> {
     pub table: TableId,
     pub key: &'a [u8],
     pub lsn: Lsn,
     pub disk_access: DiskAccess,
+    /// Receives the size of a row before it is copied, or of a page before it is decoded. Its error ends the read.
+    pub reserve_memory: &'a dyn Fn(usize) -> Result<()>,
+}
+
+impl<'a> KeyRead<'a> {
+    /// Returns a read that reserves no memory.
+    pub fn new(table: TableId, key: &'a [u8], lsn: Lsn, disk_access: DiskAccess) -> Self {
+        Self { table, key, lsn, disk_access, reserve_memory: &|_| Ok(()) }
+    }
 }
 
 /// A position through which the log was applied.

@@ -190,7 +190,7 @@ impl View {
         entry: Entry<'_>,
         lsn: Lsn,
     ) -> Result<(bool, bool)> {
-        let read = KeyRead { table, key: entry.key, lsn, disk_access: DiskAccess::Blocking };
+        let read = KeyRead::new(table, entry.key, lsn, DiskAccess::Blocking);
         let hash = KeyHash::new(table, entry.key);
         for (index, layer) in self.find_layers(table, entry.key, ShardId::for_key(entry.key)) {
             if index < layer_index && layer.probe_key(&read, hash)?.version.is_some_and(|other| other.lsn > entry.lsn) {

@@ -101,7 +101,7 @@ impl StackedLayer {
     /// The caller checks that the key's shard is visible.
     pub fn probe_key(&self, read: &KeyRead<'_>, hash: KeyHash) -> Result<Probe> {
         let mut probe = match &self.source {
-            Source::Memory(memory_table) => memory_table.probe_key(read, hash),
+            Source::Memory(memory_table) => memory_table.probe_key(read, hash)?,
             Source::File(layer) => layer.probe_key(read, hash, self.visibility.max_lsn)?,
         };
         probe.version.take_if(|version| version.lsn <= self.visibility.evicted_lsn);

@@ -231,7 +231,7 @@ impl View {
         self.check_readable(lsn, horizon)?;
         self.check_table_complete(table, lsn)?;
         let hash = KeyHash::new(table, key);
-        let Probe { version, mut has_newer_version } = self.active.probe_key(read, hash);
+        let Probe { version, mut has_newer_version } = self.active.probe_key(read, hash)?;
         let needs_layers = version.is_none();
         if let Some(version) = version.filter(is_current) {
             return Ok(version.into());

@@ -28,7 +28,7 @@ pub fn build_key(id: i64) -> Bytes {
 }
 
 pub fn build_read(table: TableId, key: &[u8], lsn: Lsn) -> KeyRead<'_> {
-    KeyRead { table, key, lsn, disk_access: DiskAccess::Blocking }
+    KeyRead::new(table, key, lsn, DiskAccess::Blocking)
 }
 
 pub struct Fixture {

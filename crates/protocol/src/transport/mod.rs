@@ -17,7 +17,7 @@ pub use frame::{FlushPolicy, MAX_FRAME_BYTES};
 pub use handshake::{Transport, is_loopback_address};
 pub use peer::{Peer, ReplyStream};
 pub use server::UntypedResponder;
-pub use server::{Listener, ReplyBatch, Responder, serve_stream};
+pub use server::{Listener, MAX_QUEUED_REPLY_BYTES, ReplyBatch, ReplyQueue, Responder, serve_stream};
 #[doc(hidden)]
 pub use stream_listener::{AcceptedStream, StreamListener};
 pub use tls_files::{create_tls_reloader, load_tls, verify_certificate};

@@ -20,7 +20,7 @@ use super::{Service, Transport};
 pub(super) const ONE_WAY_ID: u64 = 0;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// No request is read while more than this waits for a caller that does not read its replies.
-const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
+pub const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
 
 pub struct UntypedResponder {
     output: Weak<OutputQueue>,
@@ -108,13 +108,22 @@ impl<R: Serialize> Responder<R> {
         output.push_shared_frame(&(self.inner.request_id, Ok::<_, Error>(reply)), shared_buffers, flush_policy)
     }
 
-    /// Returns whether the connection has so many unsent replies that it reads no request.
-    pub fn is_congested(&self) -> bool {
-        self.inner.output.upgrade().is_some_and(|output| output.get_byte_count() > MAX_QUEUED_REPLY_BYTES)
+    pub fn get_queue(&self) -> ReplyQueue {
+        ReplyQueue(self.inner.output.clone())
     }
 
     pub fn is_disconnected(&self) -> bool {
         self.inner.output.strong_count() == 0
+    }
+}
+
+/// The unsent replies of one connection.
+pub struct ReplyQueue(Weak<OutputQueue>);
+
+impl ReplyQueue {
+    /// Returns 0 once the connection is closed.
+    pub fn get_byte_count(&self) -> usize {
+        self.0.upgrade().map_or(0, |output| output.get_byte_count())
     }
 }
 
