@@ -9,6 +9,7 @@ mod compression;
 mod frame;
 mod handshake;
 mod peer;
+mod reply_backlog;
 mod server;
 mod stream_listener;
 mod tls_files;
@@ -16,6 +17,7 @@ mod tls_files;
 pub use frame::{FlushPolicy, MAX_FRAME_BYTES};
 pub use handshake::{Transport, is_loopback_address};
 pub use peer::{Peer, ReplyStream};
+pub use reply_backlog::{BacklogGuard, set_reply_backlog_limit};
 pub use server::UntypedResponder;
 pub use server::{Listener, MAX_QUEUED_REPLY_BYTES, ReplyBatch, ReplyQueue, Responder, serve_stream};
 #[doc(hidden)]

@@ -15,6 +15,7 @@ use waterline_types::{Error, ErrorKind, HistoryId, NodeName, Result, error};
 
 use super::frame::{FlushPolicy, MAX_FRAME_BYTES, OutputQueue};
 use super::handshake::HANDSHAKE_TIMEOUT;
+use super::reply_backlog::deliver_paced_frame;
 use super::server::ONE_WAY_ID;
 use super::{Call, Service, Transport};
 
@@ -29,6 +30,7 @@ pub struct Peer<S> {
     address: Arc<str>,
     /// If set, each connection goes to the address that the configuration file has for this node by then.
     node_name: Option<NodeName>,
+    is_paced: bool,
     runtime: tokio::runtime::Handle,
     connection: Mutex<Option<(Arc<Connection>, AbortHandle)>>,
     service: PhantomData<fn(S)>,
@@ -127,6 +129,7 @@ impl<S: Service> Peer<S> {
             transport: transport.clone(),
             address: address.into(),
             node_name: None,
+            is_paced: false,
             runtime: tokio::runtime::Handle::current(),
             connection: Mutex::default(),
             service: PhantomData,
@@ -138,6 +141,13 @@ impl<S: Service> Peer<S> {
         let mut peer = Self::new(transport, address);
         peer.node_name = Some(name.clone());
         peer
+    }
+
+    /// Makes large replies obey [`set_reply_backlog_limit`](super::set_reply_backlog_limit).
+    #[must_use]
+    pub fn enable_pacing(mut self) -> Self {
+        self.is_paced = true;
+        self
     }
 
     /// Returns the address that the peer was created with.
@@ -217,14 +227,14 @@ impl<S: Service> Peer<S> {
         }
         let connection = Arc::new(Connection { history, ..Connection::default() });
         let mut task = ConnectionTask { connection: connection.clone(), address: self.address.clone(), cause: None };
-        let (transport, node_name) = (self.transport.clone(), self.node_name.clone());
+        let (transport, node_name, is_paced) = (self.transport.clone(), self.node_name.clone(), self.is_paced);
         let handle = self.runtime.spawn(async move {
             if let Some(name) = node_name
                 && let Some(node) = transport.list_nodes().iter().find(|node| node.name == name)
             {
                 task.address = node.address.as_str().into();
             }
-            task.cause = task.run(&transport, S::NAME).await.err();
+            task.cause = task.run(&transport, S::NAME, is_paced).await.err();
             drop(task);
         });
         *current = Some((connection.clone(), handle.abort_handle()));
@@ -248,7 +258,7 @@ struct ConnectionTask {
 }
 
 impl ConnectionTask {
-    async fn run(&self, transport: &Transport, service: &str) -> Result<()> {
+    async fn run(&self, transport: &Transport, service: &str, is_paced: bool) -> Result<()> {
         let (stream, mut reader) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.connect(&self.address, service))
             .await
             .map_err(|_| error!(Unavailable, "handshake timed out"))??;
@@ -257,7 +267,11 @@ impl ConnectionTask {
             loop {
                 let frame = reader.read_frame(&mut input, MAX_FRAME_BYTES).await?;
                 let (request_id, reply) = postcard::take_from_bytes::<u64>(&frame)?;
-                self.connection.deliver_reply(request_id, frame.slice_ref(reply));
+                let deliver_reply = |reply| self.connection.deliver_reply(request_id, reply);
+                match is_paced {
+                    true => deliver_paced_frame(frame.slice_ref(reply), deliver_reply).await,
+                    false => deliver_reply(frame.slice_ref(reply)),
+                }
             }
         };
         tokio::select! {
