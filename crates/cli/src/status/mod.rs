@@ -165,8 +165,27 @@ pub async fn collect_status(config: &ClusterConfig, local_cluster: Option<&Local
     };
     status.problems = diagnosis::list_problems(&status, &config.settings);
     let members = log_status.iter().flat_map(|status| &status.members);
-    status.problems.extend(members.filter_map(|name| diagnosis::describe_unconfigured_member(config, name)));
+    status.problems.extend(members.clone().filter_map(|name| diagnosis::describe_unconfigured_member(config, name)));
+    let is_running =
+        |name: &str| status.nodes.iter().any(|node| &*node.name == name && node.state == NodeState::Running);
+    let promoted_standbys = config
+        .iter_nodes(Role::Log)
+        .filter(|node| node.standby && is_running(&node.name) && members.clone().any(|name| *name == node.name));
+    let problems = join_all(promoted_standbys.map(|node| describe_empty_member(node, &transport))).await;
+    status.problems.extend(problems.into_iter().flatten());
     Ok(status)
+}
+
+/// A promoted standby that has lost its log takes itself for a standby again, and so reports no problem of its own.
+async fn describe_empty_member(node: &NodeConfig, transport: &Transport) -> Option<String> {
+    let peer = Peer::<LogRequest>::new(transport, &node.address);
+    let own_status = peer.call_with_timeout(&GetLogStatus, client::REQUEST_TIMEOUT).await.ok()?;
+    (!own_status.members.contains(&node.name)).then(|| {
+        format!(
+            "{} is a member of the log but has not copied it, so it counts as a failed node. Check that it reaches the leader.",
+            node.name
+        )
+    })
 }
 
 /// Asks every log node once, in parallel, so that a paused node adds no delay. Also returns the leader's status.

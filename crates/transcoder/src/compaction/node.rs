@@ -38,6 +38,8 @@ struct Compactor {
     target: TargetStore,
     metadata: SingletonClient<MetadataRequest>,
     failed_jobs: Mutex<FailedJobs>,
+    /// Since when every `ClaimCompaction` has failed, and the last error.
+    claim_failure: Mutex<Option<(Instant, Error)>>,
 }
 
 /// Runs the compactor role until the process ends.
@@ -57,6 +59,7 @@ pub fn run_compactor(context: NodeContext) -> anyhow::Result<()> {
         metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
         context,
         failed_jobs: Mutex::default(),
+        claim_failure: Mutex::default(),
     });
     runtime.spawn(compactor.clone().follow_failed_jobs());
     compactor.context.status.lock().is_ready = true;
@@ -76,7 +79,9 @@ impl Compactor {
     async fn run_worker(self: Arc<Self>, max_input_bytes: u64) {
         loop {
             let job_id = FileId::generate();
-            let Ok(Some(batch)) = self.metadata.call_active(&ClaimCompaction { job_id, max_input_bytes }).await else {
+            let claim = self.metadata.call_active(&ClaimCompaction { job_id, max_input_bytes }).await;
+            self.record_claim_result(claim.as_ref().err());
+            let Ok(Some(batch)) = claim else {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 continue;
             };
@@ -103,7 +108,22 @@ impl Compactor {
     fn update_failed_jobs(&self, update: impl FnOnce(&mut FailedJobs)) {
         let mut jobs = self.failed_jobs.lock();
         update(&mut jobs);
-        self.context.set_problem(jobs.describe_problem());
+        self.context.set_problem(self.describe_claim_failure().or_else(|| jobs.describe_problem()));
+    }
+
+    fn record_claim_result(&self, error: Option<&Error>) {
+        let mut failure = self.claim_failure.lock();
+        let start_time = failure.as_ref().map_or_else(Instant::now, |&(start_time, _)| start_time);
+        *failure = error.map(|error| (start_time, error.clone()));
+        drop(failure);
+        self.update_failed_jobs(|_| ());
+    }
+
+    /// A failure that is shorter than `retry_timeout_ms` may be a failover of the metadata service.
+    fn describe_claim_failure(&self) -> Option<String> {
+        let timeout = Duration::from_millis(self.context.config.settings.retry_timeout_ms);
+        let (_, error) = self.claim_failure.lock().clone().filter(|(start_time, _)| start_time.elapsed() >= timeout)?;
+        Some(format!("cannot claim compaction jobs from the metadata service: {error}"))
     }
 
     async fn follow_failed_jobs(self: Arc<Self>) {
