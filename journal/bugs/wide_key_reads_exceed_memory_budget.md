@@ -16,5 +16,6 @@
   | 64 sessions update 16 such rows each | 126 | 256 |
   | 32 sessions read one row of 32 MB | 202 | 391 |
 
-- **Not covered:** A compute node reserves nothing for a read of up to 16 keys or for a lock reply. It stays small because the page servers now pace the replies. A scan decodes a page before it reserves the page's row.
-- **Tests:** `tests/pageserver/regressions/test_wide_key_reads_exceed_memory_budget.py`: hot, with FOR SHARE, and cold.
+- **The compute node** then reached 798 MiB with 640 sessions, because replies arrived faster than backends consumed them. While such replies exceed 1/16 of its budget, it now pauses after each large frame from a page server (`transport/reply_backlog.rs`), and peaked at 433. A reservation before the request was rejected: it would be held during a lock wait, or while a page server delays the read. The pause ends at a rate of 64 MiB/s for each connection, so that probes succeed. Small replies on that connection wait too. That run completed 219 reads in a minute instead of 542, under a different load of the machine.
+- **Not covered:** The compute node's limit is exceeded if backends consume less than that rate. A scan decodes a page before it reserves the page's row.
+- **Tests:** `tests/pageserver/regressions/test_wide_key_reads_exceed_memory_budget.py`: hot, with FOR SHARE, and cold. With `--full-size`, also 640 sessions.
