@@ -180,6 +180,9 @@ impl InputFile {
             columns.push(column);
         }
         columns.extend(file_columns);
+        if let Format::Parquet(file) = &format {
+            file.check_range_index(&destination.columns, &columns)?;
+        }
         Ok(Self { path: path.clone(), format, columns, row_prefix, size_bytes: metadata.len() })
     }
 

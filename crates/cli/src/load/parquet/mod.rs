@@ -95,7 +95,8 @@ fn match_columns(file: &FileMetaData, row_count: usize, table_columns: &[TableCo
             ),
         }
     }
-    if let Some(index) = RangeIndex::find_index(file, row_count)
+    if let Some(index) = RangeIndex::find_index(file)
+        && index.matches_row_count(row_count)
         && let Some(table_column) = find_column(table_columns, &index.name).cloned()
         && columns.iter().all(|column| column.table_column.name != table_column.name)
     {
@@ -118,6 +119,20 @@ impl ParquetFile {
             let table_columns = columns.iter().map(|column| column.table_column.clone()).collect();
             Ok((Self { metadata, columns, row_count }, table_columns))
         })
+    }
+
+    /// Fails if the file's range index names one of `table_columns` that is not among the `loaded_columns`.
+    pub fn check_range_index(&self, table_columns: &[TableColumn], loaded_columns: &[TableColumn]) -> Result<()> {
+        let index = RangeIndex::find_index(self.metadata.file_metadata());
+        let Some(column) = index.and_then(|index| find_column(table_columns, &index.name)) else { return Ok(()) };
+        ensure!(
+            self.row_count == 0 || loaded_columns.iter().any(|loaded| loaded.name == column.name),
+            "it has no values for column {:?}: its pandas range index has another length than its {} rows, as in a \
+             partitioned dataset; write the data frame with index=True, or with index=False for the column's default",
+            column.name,
+            self.row_count
+        );
+        Ok(())
     }
 
     /// Passes each value of `columns` in `rows` to `visit_value`, row by row, with its index in `columns`.

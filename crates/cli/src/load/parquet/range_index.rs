@@ -25,12 +25,17 @@ struct RangeCursor {
 }
 
 impl RangeIndex {
-    /// Returns the file's named index. Like pandas, it ignores one of another length, which a filtered copy has inherited.
-    pub fn find_index(file: &FileMetaData, row_count: usize) -> Option<Self> {
+    /// Returns the file's named index.
+    pub fn find_index(file: &FileMetaData) -> Option<Self> {
         let entry = file.key_value_metadata()?.iter().find(|entry| entry.key == "pandas")?;
         let metadata: PandasMetadata = serde_json::from_str(entry.value.as_ref()?).ok()?;
         let index = metadata.index_columns.into_iter().find(|index| index["kind"] == "range")?;
-        serde_json::from_value(index).ok().filter(|index: &Self| index.count_values() == Some(row_count as u128))
+        serde_json::from_value(index).ok()
+    }
+
+    /// A partition or a filtered copy inherits the range of the whole data frame, which does not identify its rows.
+    pub fn matches_row_count(&self, row_count: usize) -> bool {
+        self.count_values() == Some(row_count as u128)
     }
 
     fn count_values(&self) -> Option<u128> {
