@@ -6,4 +6,4 @@
 - **Fix:** ALL, NOT IN and comparisons of rows check the operator that PostgreSQL looks up, and NOT BETWEEN is bound with `<` and `>`.
 - **Cost:** Such a statement is refused, like any with an overload.
 - **Tests:** `tests/analytics/regressions/test_query_server_negation_skips_overload.py`.
-- **Still open:** [query_server_date_skips_cast](query_server_date_skips_cast.md).
+- **Fixed later:** [query_server_date_skips_cast](query_server_date_skips_cast.md).

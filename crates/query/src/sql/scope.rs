@@ -45,6 +45,14 @@ impl Namespace {
         Self { columns: range.columns.clone(), ranges: vec![range] }
     }
 
+    /// Keeps duplicate table names, which are an error only for a reference to them.
+    pub fn concatenate_namespaces(namespaces: &[&Self]) -> Self {
+        Self {
+            ranges: namespaces.iter().flat_map(|namespace| namespace.ranges.clone()).collect(),
+            columns: namespaces.iter().flat_map(|namespace| namespace.columns.clone()).collect(),
+        }
+    }
+
     pub fn append_names(&mut self, other: Self) -> Result<()> {
         let has_same_name = |left: &Range, right: &Range| {
             !left.path.is_empty()

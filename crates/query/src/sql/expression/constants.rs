@@ -90,6 +90,7 @@ impl Binder<'_> {
     /// Returns `None` for NULL.
     pub(in crate::sql) fn bind_constant_count(&mut self, node: &Node, clause: &str) -> Result<Option<i64>> {
         let value = self.with_new_scope(|binder| binder.bind_expression(node))?;
+        self.refuse_custom_cast(value.sql_type, Type::Int8)?;
         match self.cast_value(value, Type::Int8)?.get_constant() {
             Some(ScalarValue::Int64(Some(..0))) => bail!(Invalid, "{clause} must not be negative"),
             Some(&ScalarValue::Int64(count)) => Ok(count),

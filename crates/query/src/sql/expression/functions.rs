@@ -69,7 +69,10 @@ impl Binder<'_> {
         match (&*name, &arguments[..]) {
             ("now" | "transaction_timestamp" | "statement_timestamp", []) => self.get_current_time(Type::TimestampTz),
             ("current_lsn" | "waterline.current_lsn", []) => Ok(Value::from_int8(self.catalog.get_lsn().0 as i64)),
-            ("date", [_]) => self.cast_value(arguments.remove(0), Type::Date),
+            ("date", [argument]) => {
+                self.refuse_custom_cast(argument.sql_type, Type::Date)?;
+                self.cast_value(arguments.remove(0), Type::Date)
+            }
             ("age", [_]) => {
                 arguments.insert(0, self.get_current_time(Type::Date)?);
                 self.call_function("age", arguments)

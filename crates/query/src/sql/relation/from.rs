@@ -45,16 +45,17 @@ pub fn apply_alias(mut range: Range, alias: Option<&Alias>) -> Result<Namespace>
 impl Binder<'_> {
     pub(super) fn bind_from_clause(&mut self, nodes: &[Node]) -> Result<()> {
         let Some((first, rest)) = nodes.split_first() else { return Ok(()) };
-        let mut item = self.bind_from_item(first)?;
+        let mut item = self.bind_from_item(first, &[])?;
         for node in rest {
-            item = self.bind_join(item, node, &JoinExpr::default())?;
+            item = self.bind_join(item, node, &JoinExpr::default(), &[])?;
         }
         let scope = self.get_scope();
         FromItem { plan: scope.plan, namespace: scope.namespace, ordering: scope.ordering } = item;
         Ok(())
     }
 
-    pub(super) fn bind_from_item(&mut self, node: &Node) -> Result<FromItem> {
+    /// `preceding` has the names of the earlier items of the same FROM clause. Only a function or a LATERAL subquery sees them.
+    pub(super) fn bind_from_item(&mut self, node: &Node, preceding: &[&Namespace]) -> Result<FromItem> {
         self.descend_level(|binder| match &node.node {
             Some(NodeEnum::RangeVar(table)) => match binder.find_common_table(table)? {
                 Some(relation) => binder.convert_to_item(relation, vec![table.relname.clone()], table.alias.as_ref()),
@@ -68,10 +69,10 @@ impl Binder<'_> {
                     binder.bind_uncorrelated_query(expect_node!(get_child(&subquery.subquery), SelectStmt))?;
                 binder.convert_to_item(relation, Vec::new(), subquery.alias.as_ref())
             }
-            Some(NodeEnum::RangeFunction(function)) => binder.bind_table_function(function),
+            Some(NodeEnum::RangeFunction(function)) => binder.bind_table_function(function, preceding),
             Some(NodeEnum::JoinExpr(join)) => {
-                let left = binder.bind_from_item(get_child(&join.larg))?;
-                binder.bind_join(left, get_child(&join.rarg), join)
+                let left = binder.bind_from_item(get_child(&join.larg), preceding)?;
+                binder.bind_join(left, get_child(&join.rarg), join, preceding)
             }
             Some(NodeEnum::RangeTableSample(_)) => bail!(Unsupported, "TABLESAMPLE"),
             _ => Err(refuse_node(node)),
@@ -160,7 +161,7 @@ impl Binder<'_> {
         Ok(FromItem { plan: project_plan(scan, definitions)?, namespace, ordering: Vec::new() })
     }
 
-    fn bind_table_function(&mut self, function: &RangeFunction) -> Result<FromItem> {
+    fn bind_table_function(&mut self, function: &RangeFunction, preceding: &[&Namespace]) -> Result<FromItem> {
         let call = expect_node!(&expect_node!(&function.functions[0], List).items[0], FuncCall);
         let name = get_object_name(&call.funcname);
         if name != "generate_series" {
@@ -168,7 +169,10 @@ impl Binder<'_> {
         } else if function.ordinality || function.is_rowsfrom || !function.coldeflist.is_empty() {
             bail!(Unsupported, "WITH ORDINALITY, ROWS FROM or a column definition list");
         }
-        let arguments = self.with_new_scope(|binder| binder.bind_arguments(call))?;
+        let arguments = self.with_new_scope(|binder| {
+            binder.get_scope().namespace = Namespace::concatenate_namespaces(preceding);
+            binder.bind_arguments(call)
+        })?;
         let (plan, value) = self.build_series(arguments)?;
         let columns =
             vec![NamedValue { name: function.alias.as_ref().map_or(&name, |alias| &alias.aliasname).clone(), value }];

@@ -14,20 +14,15 @@ use crate::sql::syntax::{expect_node, get_child, list_strings};
 use crate::sql::value::{Value, combine_conditions};
 use crate::sql::{Binder, Result};
 
-/// Returns whether `node` is or joins a function or a LATERAL subquery, which see the items to their left.
-fn has_lateral_item(node: &Node) -> bool {
-    match &node.node {
-        Some(NodeEnum::RangeFunction(_)) => true,
-        Some(NodeEnum::RangeSubselect(subquery)) => subquery.lateral,
-        Some(NodeEnum::JoinExpr(join)) => {
-            [&join.larg, &join.rarg].into_iter().any(|side| has_lateral_item(get_child(side)))
-        }
-        _ => false,
-    }
-}
-
 impl Binder<'_> {
-    pub(super) fn bind_join(&mut self, left: FromItem, right: &Node, join: &JoinExpr) -> Result<FromItem> {
+    /// `preceding` has the names of the items of the same FROM clause that come before `left`.
+    pub(super) fn bind_join(
+        &mut self,
+        left: FromItem,
+        right: &Node,
+        join: &JoinExpr,
+        preceding: &[&Namespace],
+    ) -> Result<FromItem> {
         let join_type = match join.jointype() {
             protobuf::JoinType::JoinLeft => JoinType::Left,
             protobuf::JoinType::JoinRight => JoinType::Right,
@@ -36,16 +31,14 @@ impl Binder<'_> {
         };
         self.with_new_scope(|binder| {
             binder.get_scope().plan = left.plan;
+            let preceding = [preceding, &[&left.namespace]].concat();
             match &right.node {
                 Some(NodeEnum::RangeSubselect(subquery)) if subquery.lateral => {
-                    binder.get_scope().namespace = left.namespace;
-                    binder.join_lateral(subquery, join_type, join)?;
+                    binder.get_scope().namespace = Namespace::concatenate_namespaces(&preceding);
+                    binder.join_lateral(left.namespace, subquery, join_type, join)?;
                 }
                 _ => {
-                    if has_lateral_item(right) {
-                        binder.get_scope().namespace = left.namespace.clone();
-                    }
-                    let right = binder.bind_from_item(right)?;
+                    let right = binder.bind_from_item(right, &preceding)?;
                     binder.get_scope().namespace = left.namespace;
                     if join.is_natural || !join.using_clause.is_empty() {
                         binder.join_using(right, join_type, join)?;
@@ -171,13 +164,19 @@ impl Binder<'_> {
         self.update_plan(|plan| append_columns(plan, definitions))
     }
 
-    fn join_lateral(&mut self, subquery: &RangeSubselect, join_type: JoinType, join: &JoinExpr) -> Result<()> {
+    /// The subquery sees the scope's namespace. The join's condition sees only `left_namespace` and the subquery's columns.
+    fn join_lateral(
+        &mut self,
+        left_namespace: Namespace,
+        subquery: &RangeSubselect,
+        join_type: JoinType,
+        join: &JoinExpr,
+    ) -> Result<()> {
         if !matches!(join_type, JoinType::Inner | JoinType::Left) || join.is_natural || !join.using_clause.is_empty() {
             bail!(Unsupported, "LATERAL in a RIGHT, FULL, NATURAL or USING join");
         }
         let mut relation = self.bind_query(expect_node!(get_child(&subquery.subquery), SelectStmt))?;
         relation.columns.iter_mut().for_each(|column| column.value = resolve_unknown(column.value.clone()));
-        let left_namespace = self.get_scope().namespace.clone();
         let build_namespace = |columns| -> Result<Namespace> {
             let mut namespace = left_namespace.clone();
             namespace.append_names(apply_alias(Range { columns, ..Range::default() }, subquery.alias.as_ref())?)?;
