@@ -12,6 +12,7 @@ mod reserve;
 mod server;
 mod sessions;
 mod storage;
+mod tags;
 
 use std::path::PathBuf;
 
