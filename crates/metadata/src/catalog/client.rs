@@ -107,6 +107,11 @@ impl ClientLibrary {
         self == Self::ClickHouse
     }
 
+    /// For ORDER BY with LIMIT, DuckDB 2.0 skips files that tie on the first key, unless one file has no null counts.
+    pub(super) fn needs_unknown_null_counts(self) -> bool {
+        self == Self::Other
+    }
+
     /// ClickHouse percent-decodes the locations in the catalog's reply, but not those in metadata files.
     pub(super) fn encode_location(self, location: &str) -> String {
         if self == Self::ClickHouse { location.replace('%', "%25") } else { location.to_owned() }

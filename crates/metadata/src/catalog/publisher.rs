@@ -71,9 +71,9 @@ struct Expiring<T> {
     expires_at: Instant,
 }
 
-/// The table, the schema id, the manifest number, the position, the id of the first copy, and whether the table's UUID
-/// depends on the schema.
-type TableKey = (TableId, u64, u64, Lsn, Option<FileId>, bool);
+/// The table, the schema id, the manifest number, the position, the id of the first copy, whether the table's UUID
+/// depends on the schema, and whether some null counts are omitted.
+type TableKey = (TableId, u64, u64, Lsn, Option<FileId>, bool, bool);
 
 pub struct Publisher {
     store: Arc<dyn ObjectStore>,
@@ -87,8 +87,8 @@ pub struct Publisher {
     /// By table, manifest number and position.
     copies: Cache<(TableId, u64, Lsn), Expiring<Arc<Copies>>>,
     tables: Cache<TableKey, Expiring<Arc<PublishedTable>>>,
-    /// By table, schema id and the digest of the files.
-    manifests: Cache<(TableId, u64, u128), Expiring<ManifestEntry>>,
+    /// By table, schema id, the digest of the files, and whether some null counts are omitted.
+    manifests: Cache<(TableId, u64, u128, bool), Expiring<ManifestEntry>>,
 }
 
 /// Concurrent callers share one call of `create`.
@@ -186,6 +186,7 @@ impl Publisher {
             source.watermark,
             source.copy_ids.first().copied(),
             source.client.needs_uuid_per_schema(),
+            source.client.needs_unknown_null_counts(),
         );
         Ok(get_or_create(&self.tables, key, self.write_table(source)).await?.value)
     }
@@ -194,7 +195,8 @@ impl Publisher {
         let table = &source.descriptor;
         let mut writes = Vec::new();
         for group in source.group_files() {
-            let key = (table.id, source.get_schema_id(), group.compute_digest());
+            let key =
+                (table.id, source.get_schema_id(), group.compute_digest(), source.client.needs_unknown_null_counts());
             writes.push(get_or_create(&self.manifests, key, self.write_manifest(source, group)));
         }
         let manifests: Vec<_> = stream::iter(writes).buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;

@@ -300,6 +300,11 @@ impl FileGroup<'_> {
                 entry.uri = file.name.to_uri(&format!("{root_uri}/{}", get_copy_prefix(source.descriptor.id)));
             }
         }
+        if source.client.needs_unknown_null_counts()
+            && let Some(smallest_entry) = entries.iter_mut().min_by_key(|entry| entry.size_bytes)
+        {
+            smallest_entry.null_counts.clear();
+        }
         entries
     }
 }
