@@ -6,12 +6,15 @@ import subprocess
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from harness.cluster import run_process
 from harness.paths import POSTGRES_BIN_DIRECTORY
 
 NOBODY_ID = 65534
-INITDB_OPTIONS = ["-N", "-Upostgres", "-EUTF8", "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"]
+INITDB_OPTIONS = ["-N", "-Upostgres", "-EUTF8", "--locale=C"]
+BUILTIN_LOCALE_OPTIONS = ["--locale-provider=builtin", "--builtin-locale=C.UTF-8"]
+STOCK_BIN_DIRECTORY = Path(os.environ.get("STOCK_POSTGRES_BIN_DIRECTORY", POSTGRES_BIN_DIRECTORY))
 
 
 def get_command_prefix(directory: str) -> list[str]:
@@ -26,12 +29,14 @@ def get_command_prefix(directory: str) -> list[str]:
 
 
 @contextmanager
-def run_stock_postgres(*settings: str) -> Iterator[str]:
+def run_stock_postgres(*settings: str, bin_directory: Path = STOCK_BIN_DIRECTORY) -> Iterator[str]:
     """Yields the server's URL. Its locale and time zone are those of a compute node. `settings` are NAME=VALUE."""
     with tempfile.TemporaryDirectory(prefix="stock-") as directory:
         prefix = get_command_prefix(directory)
-        run_process(*prefix, POSTGRES_BIN_DIRECTORY / "initdb", *INITDB_OPTIONS, directory)
-        control = [*prefix, POSTGRES_BIN_DIRECTORY / "pg_ctl", "-D", directory, "-l", f"{directory}/log"]
+        has_builtin_locale = "--builtin-locale" in run_process(bin_directory / "initdb", "--help")
+        locale_options = BUILTIN_LOCALE_OPTIONS if has_builtin_locale else []
+        run_process(*prefix, bin_directory / "initdb", *INITDB_OPTIONS, *locale_options, directory)
+        control = [*prefix, bin_directory / "pg_ctl", "-D", directory, "-l", f"{directory}/log"]
         options = " ".join(f"-c {setting}" for setting in ("timezone=UTC", "jit=off", *settings))
         run_process(*control, "-o", f"-h '' -k {directory} -p 5432 -F {options}", "start")
         try:

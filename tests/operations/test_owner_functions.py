@@ -218,6 +218,6 @@ def test_migration(cluster: Cluster, call_log: CallLog, tmp_path: Path):
             assert call_log.take_sites("start") >= INSERT_SITES
             fetch_rows(migration.source_url, INSERT_ROW.format(3))
             migration.run_command("verify")
-            assert call_log.take_sites("verify") >= INSERT_SITES
+            assert call_log.take_sites("verify") >= INSERT_SITES - {"generated"}
             migration.run_command("cutover")
             call_log.take_sites("cutover")

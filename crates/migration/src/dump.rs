@@ -35,11 +35,11 @@ impl DumpEntry {
         Self { description, owner_name, statements: String::new() }
     }
 
-    /// Returns a script that creates the object, and evaluates its expressions only as its owner.
-    pub fn format_script(&self) -> String {
+    /// Returns a script that creates the object, and evaluates its expressions only as its owner, after `settings_script`.
+    pub fn format_script(&self, settings_script: &str) -> String {
         let role_name = quote_literal(self.owner_name.as_deref().unwrap_or_default());
         format!(
-            "SET waterline.expression_role = {role_name};\n{}RESET ALL; RESET waterline.expression_role;\n",
+            "{settings_script}SET waterline.expression_role = {role_name};\n{}RESET ALL; RESET waterline.expression_role;\n",
             self.statements
         )
     }
@@ -97,6 +97,6 @@ pub fn split_dump(dump: &str) -> Result<Vec<DumpEntry>> {
     Ok(entries)
 }
 
-pub fn join_scripts(entries: &[DumpEntry]) -> String {
-    String::from_iter(entries.iter().map(DumpEntry::format_script))
+pub fn join_scripts(entries: &[DumpEntry], settings_script: &str) -> String {
+    String::from_iter(entries.iter().map(|entry| entry.format_script(settings_script)))
 }

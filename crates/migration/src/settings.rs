@@ -1,10 +1,12 @@
-//! The source's settings, under which the target evaluates checks, generated columns, index keys and materialized views.
+//! The source's settings, under which the target evaluates checks, index keys, materialized views and unpublished columns.
 //!
 //! The source writes values in forms that every setting reads alike, apart from `money`.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+
+use crate::table::Table;
 
 pub fn quote_literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
@@ -45,18 +47,28 @@ impl SourceSettings {
         format!("{} SET LOCAL row_security = on; {assignments}", format_role_statement(""))
     }
 
-    /// Returns a script after which the transaction writes tables as `owner_name`.
-    pub fn format_write_script(&self, owner_name: &str) -> String {
-        let search_path = match self.role_search_paths.get(owner_name).unwrap_or(&self.search_path).trim() {
-            "" | "\"\"" => "pg_catalog".to_owned(),
-            schemas => format!("pg_catalog, {schemas}"),
-        };
+    /// Returns a script that applies the settings whose names have a prefix, which no value's text form depends on.
+    pub fn format_custom_script(&self) -> String {
+        let custom_values = self.values.iter().filter(|(name, _)| name.contains('.'));
+        String::from_iter(custom_values.map(|(name, value)| format_assignment(name, value)))
+    }
+
+    /// Returns a script after which the transaction writes `table` as its owner.
+    /// `has_generated_values` means that the rows include the table's stored generated columns.
+    pub fn format_write_script(&self, table: &Table, has_generated_values: bool) -> String {
+        let paths = self.role_search_paths.get(&table.owner_name).into_iter().chain([&self.search_path]);
+        let paths = paths.map(|path| path.trim()).filter(|path| !matches!(*path, "" | "\"\""));
+        let search_path = Vec::from_iter(["pg_catalog"].into_iter().chain(paths)).join(", ");
         format!(
-            "{}{}{}{}",
+            "{}{}{}{}{}",
             self.format_script(),
             format_assignment("lc_monetary", self.get_transfer_locale()),
             format_assignment("search_path", &search_path),
-            format_role_statement(owner_name)
+            format_assignment(
+                "waterline.supplied_generated_columns",
+                if has_generated_values { &table.name } else { "" }
+            ),
+            format_role_statement(&table.owner_name)
         )
     }
 }

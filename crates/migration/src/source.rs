@@ -154,7 +154,12 @@ impl Source {
 
     /// The fields of `T` are the columns of `query`.
     pub async fn query_rows<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>> {
-        let script = format!("SELECT coalesce(json_agg(result), '[]') FROM ({query}) AS result");
+        self.query_rows_after("", query).await
+    }
+
+    /// Runs `setup_script`, which must print nothing, in the session of `query`.
+    pub async fn query_rows_after<T: DeserializeOwned>(&self, setup_script: &str, query: &str) -> Result<Vec<T>> {
+        let script = format!("{setup_script} SELECT coalesce(json_agg(result), '[]') FROM ({query}) AS result");
         Ok(serde_json::from_str(&self.run_script(&script).await?)?)
     }
 

@@ -1,11 +1,8 @@
 //! The statements that write one transaction's share of a batch to one table. Each must affect the expected row count.
 
-use std::pin::pin;
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
-use bytes::Bytes;
-use futures::SinkExt;
+use anyhow::{Context, Result, bail, ensure};
 use tokio_postgres::Client;
 use tokio_postgres::types::ToSql;
 
@@ -13,8 +10,8 @@ use crate::PermanentError;
 use crate::pgoutput::{Row, Value};
 use crate::settings::SourceSettings;
 use crate::table::Table;
+use crate::target::copy_from_bytes;
 
-const COPY_MESSAGE_BYTES: usize = 64 << 10;
 /// The statistics date from the copy, so the planner would scan a table that has grown since in every batch.
 const KEYED_PLAN_SETTINGS: &str =
     "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_nestloop = on";
@@ -105,8 +102,8 @@ impl TableWrites {
     }
 
     pub fn insert_row(&mut self, row: &Row) -> Result<()> {
-        for (field_index, (index, column)) in self.table.iter_writable_columns().enumerate() {
-            if field_index > 0 {
+        for (index, column) in self.table.columns.iter().enumerate() {
+            if index > 0 {
                 self.copy_data.push(b'\t');
             }
             match &row[index] {
@@ -172,7 +169,7 @@ impl TableWrites {
     fn format_reinsert(&self, delete: &str, partial_rows: &str) -> String {
         let (table, mark_index) = (&self.table, self.table.columns.len());
         let (mut returned, mut values) = (String::new(), Vec::new());
-        for (index, column) in table.iter_writable_columns() {
+        for (index, column) in table.columns.iter().enumerate() {
             returned += &format!(", stored.{} AS c{index}", column.quoted_name);
             values.push(format!(
                 "CASE substr(partial.c{mark_index}, {index} + 1, 1) WHEN 'u' THEN removed.c{index} ELSE ({})::{} END",
@@ -185,10 +182,25 @@ impl TableWrites {
             INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM {partial_rows} FULL JOIN removed USING (number)
             WHERE coalesce(partial.number, 0) > 0 AND (SELECT count(*) FROM removed) = {}",
             table.name,
-            table.format_writable_columns(),
+            table.format_published_columns(),
             values.join(", "),
             self.partial_rows.numbers.len()
         )
+    }
+
+    fn has_generated_values(&self) -> bool {
+        self.table.has_generated_columns() && !self.table.has_unpublished_columns()
+    }
+
+    /// Returns the number of inserted rows. `waterline.supplied_generated_columns` applies to an INSERT only inside EXPLAIN.
+    async fn execute_insert(&self, client: &Client, insert: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<u64> {
+        if !self.has_generated_values() {
+            return Ok(client.execute(insert, parameters).await?);
+        }
+        let statement = format!("EXPLAIN (ANALYZE, TIMING OFF, FORMAT YAML) {insert} RETURNING 1");
+        let plan: String = client.query_one(&statement, parameters).await?.get(0);
+        let row_count = plan.lines().find_map(|line| line.trim_start().strip_prefix("Actual Rows: "));
+        Ok(row_count.context("the plan of the INSERT has no row count")?.parse::<f64>()? as u64)
     }
 
     /// Also inserts the partial rows. Their deletes come last and apart, because a DELETE in a CTE locks row by row.
@@ -205,7 +217,7 @@ impl TableWrites {
         let reinsert = self.format_reinsert(&format!("{delete} AND {is_origin}"), &partial_rows);
         let row_count =
             client.execute(&format!("{delete} AND NOT {is_origin}"), &parameters[..ordinals_parameter]).await?;
-        Ok(row_count + client.execute(&reinsert, &parameters).await?)
+        Ok(row_count + self.execute_insert(client, &reinsert, &parameters).await?)
     }
 
     /// Leaves the transaction restricted to the table's owner.
@@ -213,7 +225,8 @@ impl TableWrites {
         if !self.is_truncated && self.deleted_count == 0 && self.copy_data.is_empty() {
             return Ok(());
         }
-        let (name, write_script) = (&self.table.name, settings.format_write_script(&self.table.owner_name));
+        let (name, write_script) =
+            (&self.table.name, settings.format_write_script(&self.table, self.has_generated_values()));
         client.batch_execute(&write_script).await?;
         if self.is_truncated {
             // TRUNCATE refuses a table that a foreign key references, even as a replica.
@@ -231,12 +244,8 @@ impl TableWrites {
             );
         }
         if !self.copy_data.is_empty() {
-            let (data, mut sink) =
-                (Bytes::from(self.copy_data), pin!(client.copy_in(&self.table.format_copy_statement()).await?));
-            for chunk in data.chunks(COPY_MESSAGE_BYTES) {
-                sink.feed(data.slice_ref(chunk)).await?;
-            }
-            sink.finish().await?;
+            let statement = self.table.format_copy_statement(&self.table.format_published_columns());
+            copy_from_bytes(client, &statement, self.copy_data.into()).await?;
         }
         Ok(())
     }

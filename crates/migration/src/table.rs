@@ -1,10 +1,25 @@
 //! The source's tables. A partition is a table of its own, and a partitioned table is none.
 
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::settings::quote_literal;
+use crate::source::Source;
 
-pub const TABLES_QUERY: &str = include_str!("tables.sql");
+/// Lasts until the transaction ends, and has no effect if the role may set neither. `event_triggers` exists since PostgreSQL 17.
+const DISABLE_EVENT_TRIGGERS: &str = "DO $$ DECLARE setting text[]; BEGIN
+    FOREACH setting SLICE 1 IN ARRAY ARRAY[['event_triggers', 'off'], ['session_replication_role', 'replica']] LOOP
+        BEGIN
+            PERFORM set_config(setting[1], setting[2], true);
+            EXIT;
+        EXCEPTION WHEN insufficient_privilege OR undefined_object THEN NULL;
+        END;
+    END LOOP;
+END $$;";
+
+pub async fn fetch_tables(source: &Source) -> Result<Vec<Table>> {
+    source.query_rows_after(&format!("BEGIN; {DISABLE_EVENT_TRIGGERS}"), include_str!("tables.sql")).await
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -19,7 +34,6 @@ pub struct Column {
     /// Whether a cast from `text` to the base type can differ from the type's input function.
     #[serde(default)]
     pub has_text_cast: bool,
-    pub is_generated: bool,
     /// The equality operator, if the column belongs to the key that identifies a row.
     pub key_operator: Option<String>,
     /// The collation of the key's index, unless it is the column's.
@@ -90,6 +104,12 @@ pub struct Table {
     /// Quoted. Before PostgreSQL 18, `columns` lacks the generated ones.
     #[serde(default)]
     pub stored_column_names: Vec<String>,
+    /// Those of `stored_column_names` that are generated.
+    #[serde(default)]
+    pub generated_column_names: Vec<String>,
+    /// Whether the DDL of [`Self::format_read_script`] would fire an event trigger that the migration's role cannot disable.
+    #[serde(default)]
+    pub fires_event_triggers: bool,
     /// Whether rows whose keys have different text never conflict, so that concurrent transactions can write them.
     pub has_independent_rows: bool,
     pub is_referenced: bool,
@@ -102,16 +122,31 @@ impl Table {
         self.columns.iter().enumerate().filter(|(_, column)| column.key_operator.is_some())
     }
 
-    pub fn iter_writable_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
-        self.columns.iter().enumerate().filter(|(_, column)| !column.is_generated)
-    }
-
     pub fn has_key(&self) -> bool {
         self.iter_key_columns().next().is_some()
     }
 
-    pub fn format_writable_columns(&self) -> String {
-        Vec::from_iter(self.iter_writable_columns().map(|(_, column)| column.quoted_name.as_str())).join(", ")
+    pub fn has_generated_columns(&self) -> bool {
+        !self.generated_column_names.is_empty()
+    }
+
+    /// Whether the stream lacks the generated columns, as before PostgreSQL 18, so that the target must compute them.
+    pub fn has_unpublished_columns(&self) -> bool {
+        self.columns.len() < self.stored_column_names.len()
+    }
+
+    pub fn format_published_columns(&self) -> String {
+        Vec::from_iter(self.columns.iter().map(|column| column.quoted_name.as_str())).join(", ")
+    }
+
+    /// If not, the source is read by [`Self::format_export_statement`], which cannot return a generated column.
+    pub fn can_query(&self) -> bool {
+        !self.fires_event_triggers || self.has_generated_columns()
+    }
+
+    /// Returns a COPY of all rows. It is not planned, so it calls no function of the owner and needs no DDL.
+    pub fn format_export_statement(&self) -> String {
+        format!("COPY {} TO STDOUT", self.format_copy_target(&self.stored_column_names.join(", ")))
     }
 
     /// Returns a psql script that prints the result of `query`, which reads this table, in the text format of COPY, and then
@@ -119,52 +154,42 @@ impl Table {
     ///
     /// The planner calls the constant parts of the table's index expressions and statistics. So unless the owner can become
     /// the migration's role anyway, `query` runs in a SECURITY DEFINER function of the owner, which forbids RESET ROLE.
-    /// The view keeps the privileges and the row security of the migration's role. Event triggers are disabled if that role
-    /// may do so, by `session_replication_role` before PostgreSQL 17.
+    /// The view keeps the privileges and the row security of the migration's role.
     ///
-    /// If an event trigger writes this table, the result must not include that write, so the function is undone and unused.
-    /// The owner of such a table can run code in every role's DDL anyway.
+    /// The script fails if an event trigger has locked this table for writing, because the result would include that write.
     pub fn format_read_script(&self, query: &str, rollback_statement: &str) -> String {
         format!(
             r"SELECT oid::regrole AS owner, pg_has_role(oid, current_user, 'MEMBER') AS is_owner_trusted,
                 'waterline_reader_' || pg_backend_pid() AS reader FROM pg_roles WHERE rolname = {} \gset
             \if :is_owner_trusted
+                SET TRANSACTION READ ONLY; COPY ({query}) TO STDOUT;
             \else
-                DO $$ DECLARE setting text[]; BEGIN
-                    FOREACH setting SLICE 1 IN ARRAY ARRAY[['event_triggers', 'off'], ['session_replication_role', 'replica']] LOOP
-                        BEGIN
-                            PERFORM set_config(setting[1], setting[2], true);
-                            EXIT;
-                        EXCEPTION WHEN insufficient_privilege OR undefined_object THEN NULL;
-                        END;
-                    END LOOP;
-                END $$;
-                SAVEPOINT definition; CREATE SCHEMA :reader; CREATE VIEW :reader.result AS {query};
+                {DISABLE_EVENT_TRIGGERS}
+                CREATE SCHEMA :reader; CREATE VIEW :reader.result AS {query};
                 GRANT USAGE, CREATE ON SCHEMA :reader TO :owner; GRANT SELECT ON :reader.result TO :owner;
                 CREATE FUNCTION :reader.read_rows() RETURNS SETOF :reader.result SECURITY DEFINER
                     BEGIN ATOMIC TABLE :reader.result; END;
                 ALTER FUNCTION :reader.read_rows() OWNER TO :owner;
-                SELECT count(*) > 0 AS is_owner_trusted FROM pg_locks
-                WHERE (pid, relation) = (pg_backend_pid(), {}) AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') \gset
-                \if :is_owner_trusted
-                    ROLLBACK TO definition;
-                \endif
-            \endif
-            \if :is_owner_trusted
-                SET TRANSACTION READ ONLY; COPY ({query}) TO STDOUT;
-            \else
+                DO $$ BEGIN
+                    IF EXISTS (SELECT FROM pg_locks WHERE (pid, relation) = (pg_backend_pid(), {oid})
+                        AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock'))
+                    THEN
+                        RAISE 'an event trigger writes % during its read; use a role that may disable event triggers', {oid}::regclass;
+                    END IF;
+                END $$;
                 SET TRANSACTION READ ONLY; COPY (SELECT (item).* FROM (SELECT :reader.read_rows()) AS items (item)) TO STDOUT;
             \endif
             {rollback_statement}",
             quote_literal(&self.owner_name),
-            self.oid
+            oid = self.oid
         )
     }
 
-    pub fn format_copy_statement(&self) -> String {
-        match self.format_writable_columns().as_str() {
-            "" => format!("COPY {} FROM STDIN", self.name),
-            columns => format!("COPY {} ({columns}) FROM STDIN", self.name),
-        }
+    fn format_copy_target(&self, columns: &str) -> String {
+        if columns.is_empty() { self.name.clone() } else { format!("{} ({columns})", self.name) }
+    }
+
+    pub fn format_copy_statement(&self, columns: &str) -> String {
+        format!("COPY {} FROM STDIN", self.format_copy_target(columns))
     }
 }

@@ -11,7 +11,6 @@ SELECT c.oid::bigint, c.oid::regclass::text AS name, pg_get_userbyid(relowner) A
             'has_text_cast', EXISTS (SELECT FROM pg_cast JOIN pg_proc ON pg_proc.oid = base.typinput
                 WHERE (castsource, casttarget) = ('text'::regtype, base.oid) AND castmethod <> 'i'
                     AND (castmethod = 'f' OR prosrc NOT IN ('textin', 'varcharin', 'bpcharin'))),
-            'is_generated', attgenerated <> '',
             'key_operator', part.operator,
             'key_collation', nullif(nullif(part.collation_oid, attcollation), 0)::regcollation::text)
         FROM pg_attribute
@@ -26,6 +25,12 @@ SELECT c.oid::bigint, c.oid::regclass::text AS name, pg_get_userbyid(relowner) A
         ORDER BY attnum) AS columns,
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute
         WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v' ORDER BY attnum) AS stored_column_names,
+    ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute
+        WHERE attrelid = c.oid AND NOT attisdropped AND attgenerated = 's' ORDER BY attnum) AS generated_column_names,
+    NOT pg_has_role(relowner, current_user, 'MEMBER') AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
+        AND EXISTS (SELECT FROM pg_event_trigger WHERE evtevent IN ('ddl_command_start', 'ddl_command_end')
+            AND evtenabled IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END::"char")
+            AND coalesce(evttags && '{CREATE SCHEMA,CREATE VIEW,CREATE FUNCTION,ALTER FUNCTION,GRANT}', true)) AS fires_event_triggers,
     NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indisunique OR indisexclusion)
             AND indexrelid IS DISTINCT FROM key.indexrelid)
         AND coalesce((SELECT bool_and(atttypid = ANY ('{int2,int4,int8,uuid,text,varchar,bytea,date,timestamp,timestamptz}'::regtype[])

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::SslMode;
@@ -19,7 +21,8 @@ const TARGET_OPTIONS: &str = "-c session_replication_role=replica -c event_trigg
 /// Objects that a dump gives no owner, such as extensions, then belong to the bootstrap superuser.
 const SET_ROLE: &str = "SELECT set_config('role', pg_get_userbyid(10), false)";
 /// A node of an earlier release would accept the role settings as placeholders, and run owners' functions as the superuser.
-const HAS_ROLE_SETTINGS: &str = "SELECT current_setting('waterline.expression_role', true) IS NOT NULL";
+const HAS_ROLE_SETTINGS: &str = "SELECT current_setting('waterline.supplied_generated_columns', true) IS NOT NULL";
+const COPY_MESSAGE_BYTES: usize = 64 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub const INVALID_CATALOG_NAME: &str = "3D000";
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
@@ -94,6 +97,14 @@ impl TargetDatabase {
     }
 }
 
+pub async fn copy_from_bytes(client: &Client, statement: &str, data: Bytes) -> Result<()> {
+    let mut sink = std::pin::pin!(client.copy_in(statement).await?);
+    for chunk in data.chunks(COPY_MESSAGE_BYTES) {
+        sink.feed(data.slice_ref(chunk)).await?;
+    }
+    Ok(sink.finish().await.map(drop)?)
+}
+
 pub struct Connection {
     client: Client,
     socket_task: AbortHandle,
@@ -133,15 +144,26 @@ impl Connection {
         self.run_monitored(async |client| Ok(client.batch_execute(script).await?)).await
     }
 
+    /// Runs the COPY `statement`, and passes each part of its output to `consume_bytes`.
+    pub async fn copy_to_callback(&self, statement: &str, mut consume_bytes: impl FnMut(&[u8])) -> Result<()> {
+        let copy_rows = async |client: &Client| {
+            let mut output = std::pin::pin!(client.copy_out(statement).await?);
+            while let Some(bytes) = output.try_next().await? {
+                consume_bytes(&bytes);
+            }
+            Ok(())
+        };
+        self.run_monitored(copy_rows).await
+    }
+
     /// Runs the COPY `statement` with the output of `producer`. It completes only if `producer` succeeds.
     pub async fn copy_from_process(&self, statement: &str, mut producer: tokio::process::Child) -> Result<()> {
-        use futures::SinkExt;
         use tokio::io::AsyncReadExt;
         let mut output = producer.stdout.take().context("the standard output is not a pipe")?;
         let copy_rows = async |client: &Client| {
             let mut sink = std::pin::pin!(client.copy_in(statement).await?);
             loop {
-                let mut buffer = bytes::BytesMut::with_capacity(64 << 10);
+                let mut buffer = bytes::BytesMut::with_capacity(COPY_MESSAGE_BYTES);
                 if output.read_buf(&mut buffer).await? == 0 {
                     break;
                 }

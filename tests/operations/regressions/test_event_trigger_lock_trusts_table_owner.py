@@ -24,7 +24,7 @@ BEGIN
     END IF;
     RETURN factor;
 END $$;
-CREATE TABLE notes (id int PRIMARY KEY, version int REFERENCES versions ON UPDATE {action});
+CREATE TABLE notes (id int PRIMARY KEY, version int REFERENCES versions ON UPDATE {action}{column});
 CREATE STATISTICS scaled_ids ON (id * get_factor(100)) FROM notes; INSERT INTO notes VALUES (1, NULL);
 RESET ROLE;
 CREATE FUNCTION advance_version() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
@@ -39,24 +39,28 @@ def server_url() -> Iterator[str]:
         yield url
 
 
-def check_migration(cluster: Cluster, server_url: str, directory: Path, name: str, action: str) -> None:
+def check_migration(
+    cluster: Cluster, server_url: str, directory: Path, name: str, action: str, column: str = ""
+) -> None:
     cluster.query(f"CREATE ROLE {name}; CREATE ROLE {name}_admin")
     with create_migration(cluster, server_url, name, directory) as migration:
-        migration.query_source(SCHEMA.format(name=name, action=action))
+        migration.query_source(SCHEMA.format(name=name, action=action, column=column))
         source_url = f"{migration.source_url}&user={name}_mover&password=secret"
         migration.run_command("start", "--jobs=1", "--source", source_url)
+        migration.run_command("verify")
         assert migration.query_target(f"TABLE {name}.notes") == [(1, None)]
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=CommandError,
-    reason="security: If a source's event trigger, which the migration's role may not disable, locks a table for "
-    "writing, even by a foreign key's action, `waterline migrate` calls functions of that table's owner as the "
-    "migration's role.",
-)
 def test_function_runs_as_owner(shared_cluster: Cluster, server_url: str, tmp_path: Path) -> None:
     check_migration(shared_cluster, server_url, tmp_path, "cascading_tenant", "CASCADE")
+
+
+def test_generated_column_is_not_read_as_migration_role(
+    shared_cluster: Cluster, server_url: str, tmp_path: Path
+) -> None:
+    column = ", doubled int GENERATED ALWAYS AS (id * 2) STORED"
+    with pytest.raises(CommandError, match=r"an event trigger writes generating_tenant\.notes during its read"):
+        check_migration(shared_cluster, server_url, tmp_path, "generating_tenant", "CASCADE", column)
 
 
 def test_foreign_key_without_action_control(shared_cluster: Cluster, server_url: str, tmp_path: Path) -> None:

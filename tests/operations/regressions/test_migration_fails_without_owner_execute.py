@@ -45,9 +45,7 @@ def test_owner_may_execute_control(shared_cluster: Cluster, tmp_path: Path) -> N
     check_migration(shared_cluster, tmp_path, "store", "store_writer, store_owner")
 
 
-def test_report_names_functions_of_domains_indexes_and_generated_columns(
-    shared_cluster: Cluster, tmp_path: Path
-) -> None:
+def test_report_names_functions_of_domains_and_indexes(shared_cluster: Cluster, tmp_path: Path) -> None:
     with (
         run_stock_postgres("wal_level=logical") as server_url,
         create_migration(shared_cluster, server_url, "market", tmp_path) as migration,
@@ -67,4 +65,5 @@ def test_report_names_functions_of_domains_indexes_and_generated_columns(
         with pytest.raises(CommandError) as error:
             migration.start_migration("--check")
         names = re.findall(r"GRANT EXECUTE ON FUNCTION public\.(\w+)\(integer\) TO market_owner", str(error.value))
-        assert set(names) == {"get_domain_value", "get_generated_value", "get_key"}
+        # The target stores the source's values of a generated column, and so does not call its function.
+        assert set(names) == {"get_domain_value", "get_key"}

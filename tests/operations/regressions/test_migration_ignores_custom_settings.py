@@ -1,21 +1,11 @@
-"""`waterline migrate` computes a generated column under the source's value of a custom setting."""
+"""`waterline migrate` keeps the values of a generated column whose function reads a custom setting."""
 
 from pathlib import Path
 
-import pytest
-
-from harness import Cluster, CommandError
+from harness import Cluster
 from harness.migration import Migration, create_migration
 from harness.stock_postgres import run_stock_postgres
 
-SERVER_REASON = (
-    "lost data: If a generated column's function reads a custom setting of the source's server, `waterline migrate`"
-    " computes the column without that setting, and can store another value."
-)
-DATABASE_REASON = (
-    "other: `waterline migrate` refuses a generated column whose function has only constant arguments and reads a"
-    " custom setting of ALTER DATABASE."
-)
 SCHEMA = """
 CREATE FUNCTION compute_tax(net int) RETURNS int IMMUTABLE LANGUAGE plpgsql
     AS $$BEGIN RETURN net * {percent}::int / 100; END$$;
@@ -30,7 +20,6 @@ def check_tax(migration: Migration, percent: str, argument: str) -> None:
     assert migration.query_target("TABLE orders") == migration.query_source("TABLE orders") == [(1, 100, 20)]
 
 
-@pytest.mark.xfail(reason=SERVER_REASON, raises=AssertionError, strict=True)
 def test_setting_of_server(shared_cluster: Cluster, tmp_path: Path) -> None:
     with (
         run_stock_postgres("wal_level=logical", "shop.tax_percent=20") as server_url,
@@ -39,7 +28,6 @@ def test_setting_of_server(shared_cluster: Cluster, tmp_path: Path) -> None:
         check_tax(migration, "coalesce(current_setting('shop.tax_percent', true), '5')", argument="net")
 
 
-@pytest.mark.xfail(reason=DATABASE_REASON, raises=CommandError, strict=True)
 def test_setting_of_database(shared_cluster: Cluster, tmp_path: Path) -> None:
     with (
         run_stock_postgres("wal_level=logical") as server_url,

@@ -1,17 +1,11 @@
-"""`waterline migrate` applies FORCE ROW LEVEL SECURITY to the queries of a generated column's function."""
+"""`waterline migrate` keeps the values of a generated column whose function is subject to FORCE ROW LEVEL SECURITY."""
 
 from pathlib import Path
-
-import pytest
 
 from harness import Cluster
 from harness.migration import create_migration
 from harness.stock_postgres import run_stock_postgres
 
-REASON = (
-    "security: In `waterline migrate`, a function of a generated column reads rows that FORCE ROW LEVEL SECURITY"
-    " hides from the table's owner, so the target can store another value than the source."
-)
 SCHEMA = """
 CREATE ROLE pricer; CREATE SCHEMA shop AUTHORIZATION pricer; SET ROLE pricer;
 CREATE TABLE shop.prices (amount int PRIMARY KEY, is_current boolean);
@@ -23,7 +17,6 @@ CREATE FUNCTION shop.get_price(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
 CREATE TABLE shop.orders (id int PRIMARY KEY, price int GENERATED ALWAYS AS (shop.get_price(id)) STORED)"""
 
 
-@pytest.mark.xfail(reason=REASON, raises=AssertionError, strict=True)
 def test_generated_column_obeys_policy(shared_cluster: Cluster, tmp_path: Path) -> None:
     shared_cluster.query("CREATE ROLE pricer")
     with (

@@ -18,11 +18,6 @@ CREATE FUNCTION compute_tax(net numeric) RETURNS numeric IMMUTABLE LANGUAGE plpg
     AS 'BEGIN RETURN net * get_tax_rate(); END';
 CREATE TABLE orders (id int PRIMARY KEY, net numeric, tax int GENERATED ALWAYS AS (compute_tax(net)) STORED);
 ALTER TABLE orders OWNER TO {owner}; INSERT INTO orders VALUES (1, 100)"""
-XFAIL_MARK = pytest.mark.xfail(
-    strict=False,
-    reason="lost data: If a table's owner has its own `search_path` and the application uses another, "
-    "`waterline migrate` computes a generated column with the owner's, so it stores other values or fails.",
-)
 
 
 @pytest.fixture(scope="module")
@@ -34,8 +29,8 @@ def server_url() -> Iterator[str]:
 @pytest.mark.parametrize(
     ("owner", "search_path"),
     [
-        pytest.param("other_function", "archive", marks=XFAIL_MARK),
-        pytest.param("missing_function", "pg_catalog", marks=XFAIL_MARK),
+        ("other_function", "archive"),
+        ("missing_function", "pg_catalog"),
         ("default_path_control", "DEFAULT"),
     ],
 )
@@ -48,4 +43,14 @@ def test_generated_value_is_kept(
         migration.start_migration()
         migration.run_command("cutover")
         assert migration.query_source("SELECT tax FROM orders") == [(20,)]
+        assert migration.query_target("SELECT tax FROM orders") == [(20,)]
+
+
+def test_check_finds_function_in_database_path(shared_cluster: Cluster, server_url: str, tmp_path: Path) -> None:
+    owner = "checked_tax"
+    shared_cluster.query(f"CREATE ROLE {owner}")
+    with create_migration(shared_cluster, server_url, owner, tmp_path) as migration:
+        migration.query_source(f"""{SCHEMA.format(owner=owner)}; ALTER ROLE {owner} SET search_path = pg_catalog;
+            ALTER TABLE orders ADD CHECK (compute_tax(net) > 0)""")
+        migration.start_migration()
         assert migration.query_target("SELECT tax FROM orders") == [(20,)]

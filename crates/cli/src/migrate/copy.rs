@@ -1,4 +1,5 @@
 //! Copies the tables: a small one in one transaction, and a large one as a bulk job whose tasks are page ranges.
+//! If the table cannot be queried, the tasks are consecutive parts of one export, whose order the snapshot determines.
 //!
 //! Invariant: all rows of a table come from the snapshot whose LSN `waterline_migration.copies` records for it. Tables
 //! share one snapshot unless it is lost, after which only the unfinished ones start again.
@@ -8,14 +9,17 @@ use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use futures::{TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::process::Child;
 use tokio::sync::{Mutex, Semaphore};
 use waterline_client::Client;
 use waterline_migration::PermanentError;
 use waterline_migration::settings::{format_role_statement, quote_literal};
+use waterline_migration::source::wait_for_output;
 use waterline_migration::table::Table;
-use waterline_migration::target::Connection;
+use waterline_migration::target::{Connection, copy_from_bytes};
 use waterline_types::TableId;
 
 use super::snapshot::{Snapshot, allow_retry_after_loss, is_snapshot_lost, release_snapshots};
@@ -59,6 +63,30 @@ impl TableCopy {
         ensure!(!rows.is_empty(), "an earlier attempt has committed meanwhile");
         Ok(())
     }
+}
+
+/// The rows of one transaction of the target.
+enum TaskInput {
+    /// The index of a page range.
+    Pages(i64),
+    /// In the text format of COPY.
+    Rows(Vec<u8>),
+}
+
+/// Divides the output of `producer` after whole rows. The last part is returned only if `producer` has succeeded.
+fn split_export(mut producer: Child) -> impl Stream<Item = Result<TaskInput>> {
+    let output = BufReader::new(producer.stdout.take().expect("the output is a pipe"));
+    stream::try_unfold(Some((producer, output)), |state| async move {
+        let Some((producer, mut output)) = state else { return Ok(None) };
+        let mut rows = Vec::new();
+        (&mut output).take(TASK_BYTES as u64).read_to_end(&mut rows).await?;
+        output.read_until(b'\n', &mut rows).await?;
+        if output.fill_buf().await?.is_empty() {
+            wait_for_output(producer).await.map_err(allow_retry_after_loss)?;
+            return Ok(Some((TaskInput::Rows(rows), None)));
+        }
+        Ok(Some((TaskInput::Rows(rows), Some((producer, output)))))
+    })
 }
 
 struct Copier<'a> {
@@ -110,23 +138,46 @@ impl Copier<'_> {
         }
     }
 
-    /// Commits the open transaction of `connection`.
-    async fn copy_pages(&self, connection: &Connection, table: &Table, copy: &TableCopy, task: i64) -> Result<()> {
-        let (columns, first_page) = (table.format_writable_columns(), task * copy.task_page_count);
-        let settings = &self.migration.plan.settings;
+    /// Starts to read the page range `task`, or all rows of a table that cannot be queried.
+    fn spawn_reader(&self, table: &Table, copy: &TableCopy, task: i64) -> Result<Child> {
+        let (columns, first_page) = (table.stored_column_names.join(", "), task * copy.task_page_count);
         let query = format!(
             "SELECT {columns} FROM ONLY {} WHERE ctid >= '({first_page},0)' AND ctid < '({},0)'",
             table.name,
             first_page + copy.task_page_count
         );
         let script = format!(
-            "SET enable_seqscan = off; SET lc_monetary = {}; {}",
-            quote_literal(settings.get_transfer_locale()),
-            table.format_read_script(&query, "ROLLBACK")
+            "SET enable_seqscan = off; SET synchronize_seqscans = off; SET lc_monetary = {}; {}",
+            quote_literal(self.migration.plan.settings.get_transfer_locale()),
+            if table.can_query() {
+                table.format_read_script(&query, "ROLLBACK")
+            } else {
+                table.format_export_statement()
+            }
         );
-        connection.execute_script(&settings.format_write_script(&table.owner_name)).await?;
-        let producer = self.migration.source.spawn_script(&copy.snapshot.format_script(table, &script))?;
-        connection.copy_from_process(&table.format_copy_statement(), producer).await.map_err(allow_retry_after_loss)?;
+        self.migration.source.spawn_script(&copy.snapshot.format_script(table, &script))
+    }
+
+    /// Commits the open transaction of `connection`.
+    async fn copy_rows(
+        &self,
+        connection: &Connection,
+        table: &Table,
+        copy: &TableCopy,
+        input: TaskInput,
+    ) -> Result<()> {
+        let script = self.migration.plan.settings.format_write_script(table, table.has_generated_columns());
+        connection.execute_script(&script).await?;
+        let statement = table.format_copy_statement(&table.stored_column_names.join(", "));
+        match input {
+            TaskInput::Pages(task) => {
+                let producer = self.spawn_reader(table, copy, task)?;
+                connection.copy_from_process(&statement, producer).await.map_err(allow_retry_after_loss)?;
+            }
+            TaskInput::Rows(rows) => {
+                connection.run_monitored(async |client| copy_from_bytes(client, &statement, rows.into()).await).await?;
+            }
+        }
         connection.execute_script("COMMIT").await
     }
 
@@ -134,26 +185,39 @@ impl Copier<'_> {
         let job =
             &LoadJob::begin_or_resume(&self.migration.config, &self.client, destination, copy.snapshot.lsn.into())
                 .await?;
-        let (state, task_count) = (&job.fetch_state().await?, u32::try_from(copy.task_count)?);
-        let run_task = |task| async move {
-            if !state.is_task_finished(task) {
-                let _permit = self.task_permits.acquire().await?;
-                waterline_types::fail_points::pause_if_enabled("migration_before_copy_task");
-                let connection = self.migration.target.open_connection().await?;
-                connection
-                    .execute_script(&format!("SET waterline.load_job = '{}'; SET waterline.load_task = {task}", job.id))
-                    .await?;
-                connection.execute_script("BEGIN").await?;
-                self.copy_pages(&connection, table, copy, task.into()).await?;
-                self.add_progress(size_bytes / u64::from(task_count));
-            }
-            anyhow::Ok(())
+        let (state, task_count) = (&job.fetch_state().await?, &Cell::new(0));
+        // An export can have more tasks than `copy`, which counts the table's stored bytes.
+        let add_task_progress = |task: u32| {
+            self.add_progress(if i64::from(task) < copy.task_count { size_bytes / copy.task_count as u64 } else { 0 })
         };
-        let finished_count = (0..task_count).filter(|&task| state.is_task_finished(task)).count() as u64;
-        self.add_progress(size_bytes / u64::from(task_count) * finished_count);
-        stream::iter((0..task_count).map(Ok)).try_for_each_concurrent(self.migration.plan.job_count, run_task).await?;
+        let run_task = |input| {
+            let task = task_count.replace(task_count.get() + 1);
+            async move {
+                if !state.is_task_finished(task) {
+                    let _permit = self.task_permits.acquire().await?;
+                    waterline_types::fail_points::pause_if_enabled("migration_before_copy_task");
+                    let connection = self.migration.target.open_connection().await?;
+                    connection
+                        .execute_script(&format!(
+                            "SET waterline.load_job = '{}'; SET waterline.load_task = {task}",
+                            job.id
+                        ))
+                        .await?;
+                    connection.execute_script("BEGIN").await?;
+                    self.copy_rows(&connection, table, copy, input).await?;
+                }
+                add_task_progress(task);
+                anyhow::Ok(())
+            }
+        };
+        let inputs = match table.can_query() {
+            true => stream::iter((0..copy.task_count).map(|task| Ok(TaskInput::Pages(task)))).left_stream(),
+            false => split_export(self.spawn_reader(table, copy, 0)?).right_stream(),
+        };
+        inputs.try_for_each_concurrent(self.migration.plan.job_count, run_task).await?;
+        (task_count.get()..u32::try_from(copy.task_count)?).for_each(add_task_progress);
         job.wait_for_staged_files().await?;
-        job.attach_files(task_count).await.map(drop)
+        job.attach_files(task_count.get()).await.map(drop)
     }
 
     async fn describe_destination(&self, connection: &Connection, table: &Table) -> Result<Destination> {
@@ -213,7 +277,7 @@ impl Copier<'_> {
                 let _permit = self.task_permits.acquire().await?;
                 connection.execute_script("BEGIN").await?;
                 copy.save_row(&connection, table, old_lsn).await?;
-                self.copy_pages(&connection, table, &copy, 0).await?;
+                self.copy_rows(&connection, table, &copy, TaskInput::Pages(0)).await?;
                 self.add_progress(size_bytes);
             }
         }

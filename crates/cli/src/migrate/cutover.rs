@@ -7,22 +7,22 @@
 use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use waterline_migration::source::format_lsn;
 use waterline_migration::spool::Cursor;
-use waterline_migration::table::Table;
 use waterline_migration::target::Connection;
 use waterline_migration::{PermanentError, get_sqlstate};
 use waterline_types::fail_points::pause_if_enabled;
 
+use super::comparison::{Difference, SourceView, begin_transactions, compare_tables, join_messages};
 use super::continuity::check_stream_continuity;
 use super::copy::require_finished_copy;
 use super::preparation::REMOVE_PROGRESS_SCHEMA;
 use super::report::OBJECT_NOT_IN_PREREQUISITE_STATE;
 use super::snapshot::release_snapshots;
 use super::state::{COMMAND_LOCK, CUTOVER_FILE, Migration, PLAN_FILE};
-use super::verify::{Difference, begin_transactions, compare_tables, verify_rewritten_tables};
+use super::verify::verify_rewritten_tables;
 use super::worker::{ApplyGuard, start_worker, stop_worker};
 use super::write_lock::{OPEN_WRITERS_QUERY, WriteLock, create_write_error};
 
@@ -108,6 +108,34 @@ async fn require_unchanged_source(migration: &Migration) -> Result<()> {
     }
 }
 
+/// Returns the LSN of a new marker, and fails if the source has committed a change between `cursor` and it.
+async fn require_no_changes(migration: &Migration, guard: &ApplyGuard<'_>, cursor: Cursor) -> Result<u64> {
+    let end_lsn = migration.source.emit_marker().await?;
+    let change_count = guard.count_changes_until(cursor, end_lsn).await?;
+    ensure!(change_count == 0, create_write_error(format!("changes during the cutover: {change_count}")));
+    Ok(end_lsn)
+}
+
+/// Fails if the target has computed another value than the source for a generated column that the stream lacks.
+/// The cutover's last check shows that the source has not changed since `cursor`.
+async fn verify_unpublished_columns(migration: &Migration, guard: &ApplyGuard<'_>, cursor: Cursor) -> Result<()> {
+    let tables = migration.plan.tables.iter().filter(|table| table.has_unpublished_columns());
+    if tables.clone().next().is_none() {
+        return Ok(());
+    }
+    let connections = begin_transactions(migration, "pg_class").await?;
+    let differences = compare_tables(migration, tables, &SourceView::Latest, &connections).await?;
+    if !differences.is_empty() {
+        require_no_changes(migration, guard, cursor).await?;
+        bail!(PermanentError(format!(
+            "the target has computed other values of generated columns than the source, which cannot publish them \
+             before PostgreSQL 18; make the rows equal and run the cutover again:\n{}",
+            join_messages(&differences)
+        )));
+    }
+    Ok(())
+}
+
 /// Returns an LSN through which the source has committed nothing after `cursor`.
 async fn require_idle_source(
     migration: &Migration,
@@ -117,9 +145,7 @@ async fn require_idle_source(
 ) -> Result<u64> {
     let check_source = async {
         require_unchanged_source(migration).await?;
-        let end_lsn = migration.source.emit_marker().await?;
-        let change_count = guard.count_changes_until(cursor, end_lsn).await?;
-        ensure!(change_count == 0, create_write_error(format!("changes during the cutover: {change_count}")));
+        let end_lsn = require_no_changes(migration, guard, cursor).await?;
         check_stream_continuity(migration).await?;
         Ok(end_lsn)
     };
@@ -176,6 +202,7 @@ async fn cut_over_with_slot(migration: &Migration) -> Result<u64> {
     let (start_lsn, idle_timer) = (migration.source.emit_marker().await?, tokio::time::sleep(MIN_IDLE_DURATION));
     let cursor = guard.apply_until(start_lsn).await?;
     pause_if_enabled("cutover_after_catch_up");
+    verify_unpublished_columns(migration, &guard, cursor).await?;
     migration.retry_operation(async || refresh_materialized_views(migration).await).await?;
     pause_if_enabled("cutover_after_refresh");
     state.sequence_statements = UnpublishedState::fetch_state(migration).await?.sequence_statements;
@@ -208,32 +235,24 @@ async fn cut_over_with_slot(migration: &Migration) -> Result<u64> {
     Ok(end_lsn)
 }
 
-/// A read may fire event triggers, whose writes would wait for `lock` in any other session. So a source that has one is read in
-/// the lock's session, one table at a time, and `state` then gets the sequences that the triggers have advanced.
+/// A table whose read fires event triggers is read in the lock's session, and `state` then gets the sequences that the triggers
+/// have advanced.
 async fn compare_locked_tables<'a>(
     migration: &'a Migration,
     lock: &mut WriteLock,
     state: &mut UnpublishedState,
 ) -> Result<Vec<Difference<'a>>> {
-    let (tables, connections) = (&migration.plan.tables, begin_transactions(migration, "pg_class").await?);
-    // The lock's session would also see what the triggers of its own DDL have written.
-    if lock.has_run_ddl || lock.run_script("SELECT 1 FROM pg_event_trigger WHERE evtenabled <> 'D'").await?.is_empty() {
-        let read_source = async |table: &Table, query: &str| {
-            migration.source.run_script(&format!("BEGIN; {}", table.format_read_script(query, "ROLLBACK"))).await
-        };
-        return lock.run_without_waiters(compare_tables(tables, read_source, connections)).await;
+    let connections = begin_transactions(migration, "pg_class").await?;
+    let (triggering_tables, other_tables): (Vec<_>, Vec<_>) =
+        migration.plan.tables.iter().partition(|table| table.fires_event_triggers && table.can_query());
+    let comparison = compare_tables(migration, other_tables.into_iter(), &SourceView::Latest, &connections);
+    let mut differences = lock.run_without_waiters(comparison).await?;
+    if !triggering_tables.is_empty() {
+        let view = SourceView::LockSession(tokio::sync::Mutex::new(lock));
+        differences.extend(compare_tables(migration, triggering_tables.into_iter(), &view, &connections).await?);
+        state.sequence_statements =
+            lock.run_without_waiters(UnpublishedState::fetch_state(migration)).await?.sequence_statements;
     }
-    let shared_lock = tokio::sync::Mutex::new(&mut *lock);
-    let read_source = async |table: &Table, query: &str| {
-        let script =
-            format!("SAVEPOINT reader; {}", table.format_read_script(query, "ROLLBACK TO reader; RELEASE reader"));
-        let mut lock = shared_lock.lock().await;
-        lock.require_no_waiters().await?;
-        lock.run_script(&script).await
-    };
-    let differences = compare_tables(tables, read_source, connections).await?;
-    state.sequence_statements =
-        lock.run_without_waiters(UnpublishedState::fetch_state(migration)).await?.sequence_statements;
     Ok(differences)
 }
 
@@ -255,7 +274,7 @@ async fn cut_over_without_slot(migration: &Migration, lsn: u64) -> Result<u64> {
             "the source or the target was written after the interrupted cutover at LSN {}, and the stream has ended; \
              abort the migration:\n{}",
             format_lsn(lsn),
-            Vec::from_iter(differences.into_iter().map(|difference| difference.message)).join("\n")
+            join_messages(&differences)
         ))
     );
     state.copy_sequences(migration).await?;

@@ -1,5 +1,6 @@
 //! `waterline migrate`: copies a PostgreSQL database and follows its changes. [`waterline_migration`] is the data path.
 
+mod comparison;
 mod continuity;
 mod copy;
 mod cutover;

@@ -63,7 +63,7 @@ pub async fn prepare_databases(migration: &Migration) -> Result<()> {
         "{} COMMENT ON SCHEMA waterline_migration IS '{}';\n{}{}\n{SUSPEND_OBJECTS}",
         format_progress_schema(plan.job_count)?,
         plan.slot_name,
-        join_scripts(&split_dump(&plan.schema_dump)?),
+        join_scripts(&split_dump(&plan.schema_dump)?, &plan.settings.format_custom_script()),
         String::from_iter(plan.database_settings.iter().map(format_setting))
     );
     // With a separate COMMIT, the script of a killed worker is rolled back.

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use waterline_migration::dump::{join_scripts, split_dump};
+use waterline_migration::table::Table;
 use waterline_migration::target::{Connection, INVALID_CATALOG_NAME};
 use waterline_migration::{get_sqlstate, is_permanent};
 
@@ -62,13 +63,17 @@ async fn try_schema(migration: &Migration) -> Result<(Vec<Finding>, Vec<String>)
         maintenance.execute_script(&format!("CREATE DATABASE {name} TEMPLATE template0")).await?;
     }
     let connection = migration.target.with_name(&name).open_connection().await?;
-    let mut is_restored = true;
+    let mut settings = migration.plan.settings.clone();
+    for name in find_rejected_settings(&settings, &connection).await? {
+        settings.values.remove(&name);
+    }
+    let (settings_script, mut is_restored) = (settings.format_custom_script(), true);
     for entries in dump_entries.chunks(OBJECTS_PER_TRANSACTION) {
-        match connection.execute_script(&join_scripts(entries)).await {
+        match connection.execute_script(&join_scripts(entries, &settings_script)).await {
             Err(error) if is_refusal(&error) => {
                 for entry in entries {
-                    is_restored &=
-                        record_result(&entry.description, connection.execute_script(&entry.format_script()).await)?;
+                    let result = connection.execute_script(&entry.format_script(&settings_script)).await;
+                    is_restored &= record_result(&entry.description, result)?;
                 }
             }
             result => result?,
@@ -114,6 +119,25 @@ async fn check_target_database(
     Ok((findings, SettingsDescription::fetch_from_target(&connection).await?))
 }
 
+fn list_table_warnings(table: &Table) -> impl Iterator<Item = Finding> {
+    let effects = [
+        (
+            table.has_unpublished_columns(),
+            "which a source before PostgreSQL 18 cannot publish, so the target computes them for changed rows, \
+             and the cutover compares the whole table",
+        ),
+        (
+            table.fires_event_triggers && table.has_generated_columns(),
+            "so its read fires an event trigger that the role cannot disable, and fails if that trigger raises an error \
+             or writes the table",
+        ),
+    ];
+    effects.into_iter().filter(|&(is_applicable, _)| is_applicable).map(|(_, effect)| Finding {
+        is_refusal: false,
+        message: format!("{} has stored generated columns, {effect}", table.name),
+    })
+}
+
 /// Fails if anything is refused. Otherwise it adapts the plan's settings to the target.
 pub async fn print_report(
     migration: &mut Migration,
@@ -123,6 +147,7 @@ pub async fn print_report(
     let mut findings: Vec<Finding> = migration.source.query_rows(include_str!("report.sql")).await?;
     let (schema_findings, rejected_names) = migration.retry_operation(async || try_schema(migration).await).await?;
     findings.extend(schema_findings);
+    findings.extend(migration.plan.tables.iter().flat_map(list_table_warnings));
     let login = migration.source.create_psql_command("&replication=database").output().await?;
     if !login.status.success() {
         let cause = String::from_utf8_lossy(&login.stderr).trim().replace('\n', " ");

@@ -35,7 +35,7 @@ WITH RECURSIVE type_parts (whole, part) AS (
     JOIN pg_partitioned_table ON (classid, objid) = ('pg_class'::regclass, partrelid), pg_partition_tree(partrelid)
     UNION SELECT stxrelid, function_oid FROM restricted_calls JOIN pg_statistic_ext ON (classid, objid) = ('pg_statistic_ext'::regclass, oid)
     UNION SELECT adrelid, function_oid FROM restricted_calls JOIN pg_attrdef ON (classid, objid) = ('pg_attrdef'::regclass, oid)
-    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's'
+    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attgenerated = 's' AND current_setting('server_version_num')::int < 180000
 )
 SELECT true AS is_refusal, 'wal_level is ' || current_setting('wal_level') || '; set it to logical' AS message
 WHERE current_setting('wal_level') <> 'logical'
@@ -90,12 +90,6 @@ WHERE oid >= 16384 AND words IS NOT NULL AND probin IS NULL
 UNION ALL SELECT false, format('the setting %s of ALTER DATABASE or ALTER ROLE IN DATABASE is not copied', split_part(setting, '=', 1))
 FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, unnest(setconfig) AS setting WHERE datname = current_database()
     AND (setrole <> 0 OR setting !~* '^(timezone|timezone_abbreviations|default_text_search_config|lc_monetary)=')
-UNION ALL SELECT false, format('the event trigger %I fires for each read of a table, and fails the copy if it raises an error, '
-    'unless the role %I may disable it by event_triggers or session_replication_role', evtname, current_user)
-FROM pg_event_trigger WHERE evtevent IN ('ddl_command_start', 'ddl_command_end') AND evtenabled <> 'D'
-    AND coalesce(evttags && '{CREATE SCHEMA,CREATE VIEW,CREATE FUNCTION,ALTER FUNCTION,GRANT}', true)
-    AND (NOT current_setting('is_superuser')::bool OR current_setting('server_version_num')::int < 170000 AND evtenabled <> 'O')
-    AND EXISTS (SELECT FROM tables WHERE NOT pg_has_role(relowner, current_user, 'MEMBER'))
 UNION ALL SELECT false, 'the encoding is SQL_ASCII and the target''s is UTF8, so text must be valid UTF-8, and lengths will count characters'
 WHERE current_setting('server_encoding') = 'SQL_ASCII'
 UNION ALL SELECT true, 'synchronous_standby_names has *, so commits could wait for the migration; name the standbys'

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use waterline_migration::dump::split_dump;
-use waterline_migration::table::{RewriteEffect, TABLES_QUERY, Table, TableVersion};
+use waterline_migration::table::{RewriteEffect, Table, TableVersion, fetch_tables};
 use waterline_migration::target::Connection;
 use waterline_migration::{PermanentError, create_schema_error};
 
@@ -85,7 +85,7 @@ impl Migration {
     pub async fn check_schema_unchanged(&self) -> Result<Vec<Table>> {
         let (dump, tables, large_object) = tokio::try_join!(
             self.source.dump_schema(),
-            self.source.query_rows::<Table>(TABLES_QUERY),
+            fetch_tables(&self.source),
             self.source.run_script(LARGE_OBJECT_QUERY)
         )?;
         ensure!(

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use waterline_migration::source::SourceUrl;
-use waterline_migration::table::TABLES_QUERY;
+use waterline_migration::table::fetch_tables;
 
 use super::continuity::check_stream_continuity;
 use super::locale::SourceDatabase;
@@ -67,7 +67,7 @@ async fn plan_migration(arguments: &StartArguments, source_url: SourceUrl) -> Re
         database: arguments.database.clone().unwrap_or_else(|| database.name.clone()),
         database_options: database.format_options(),
         job_count: arguments.jobs.unwrap_or(DEFAULT_JOB_COUNT).into(),
-        tables: source.query_rows(TABLES_QUERY).await?,
+        tables: fetch_tables(&source).await?,
         schema_dump: source.dump_schema().await?,
         settings: source_settings.to_settings(),
         database_settings: Vec::new(),

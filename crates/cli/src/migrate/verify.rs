@@ -1,19 +1,15 @@
 //! `waterline migrate verify`: stops the target at the LSN of a source snapshot, just long enough to take its own.
 
-use std::cell::RefCell;
-
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
-use waterline_migration::settings::format_role_statement;
 use waterline_migration::source::format_lsn;
 use waterline_migration::table::Table;
-use waterline_migration::target::Connection;
 
+use super::comparison::{Difference, SourceView, begin_transactions, compare_tables};
 use super::copy::require_finished_copy;
 use super::locale::SourceDatabase;
 use super::schema::{compare_column_orders, create_alteration_error};
 use super::settings::SettingsDescription;
-use super::snapshot::{Snapshot, allow_retry_after_loss};
+use super::snapshot::Snapshot;
 use super::state::Migration;
 use super::worker::{ApplyGuard, require_running_worker};
 
@@ -21,61 +17,6 @@ use super::worker::{ApplyGuard, require_running_worker};
 const EXPRESSION_INDEXES_QUERY: &str = "
 SELECT indexrelid, indexrelid::regclass::text FROM pg_index JOIN pg_class ON oid = indexrelid
 WHERE relkind = 'i' AND (indexprs IS NOT NULL OR indpred IS NOT NULL)";
-
-pub struct Difference<'a> {
-    table: &'a Table,
-    pub message: String,
-}
-
-/// A sum does not depend on the order of the rows.
-fn format_checksum_query(table: &Table) -> String {
-    // A restored child table can have its inherited columns in another order.
-    format!(
-        "SELECT format('%s rows, checksum %s', count(*),
-            coalesce(sum(('x' || md5(convert_to(ROW({})::text, 'UTF8')))::bit(64)::bigint), 0))
-        FROM ONLY {}",
-        table.stored_column_names.join(", "),
-        table.name
-    )
-}
-
-/// Returns a connection for each job, in a transaction that has read `first_table` and so has its snapshot.
-pub async fn begin_transactions(migration: &Migration, first_table: &str) -> Result<Vec<Connection>> {
-    let script = format!("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SELECT FROM {first_table} LIMIT 1");
-    let begin_transaction = async |_| {
-        let connection = migration.target.open_connection().await?;
-        connection.execute_script(&script).await?;
-        anyhow::Ok(connection)
-    };
-    try_join_all((0..migration.plan.job_count).map(&begin_transaction)).await
-}
-
-/// `read_source` returns the result of a query of a table in the source.
-pub async fn compare_tables<'a>(
-    tables: &'a [Table],
-    read_source: impl AsyncFn(&Table, &str) -> Result<String>,
-    connections: Vec<Connection>,
-) -> Result<Vec<Difference<'a>>> {
-    let tables = RefCell::new(tables.iter());
-    let take_table = || tables.borrow_mut().next();
-    let run_job = async |connection: Connection| {
-        let mut differences = Vec::new();
-        while let Some(table) = take_table() {
-            let query = format_checksum_query(table);
-            connection.execute_script(&format_role_statement(&table.owner_name)).await?;
-            let results = tokio::try_join!(read_source(table, &query), connection.query_rows(&query, &[]));
-            let (expected, rows) =
-                results.map_err(allow_retry_after_loss).with_context(|| format!("cannot verify {}", table.name))?;
-            let actual: &str = rows[0].get(0);
-            if actual != expected {
-                let message = format!("{}: the source has {expected}; the target has {actual}", table.name);
-                differences.push(Difference { table, message });
-            }
-        }
-        anyhow::Ok(differences)
-    };
-    Ok(try_join_all(connections.into_iter().map(&run_job)).await?.into_iter().flatten().collect())
-}
 
 /// Returns the LSN of the comparison and the differences.
 async fn find_differences<'a>(migration: &Migration, tables: &'a [Table]) -> Result<(u64, Vec<Difference<'a>>)> {
@@ -85,10 +26,7 @@ async fn find_differences<'a>(migration: &Migration, tables: &'a [Table]) -> Res
     guard.apply_until(snapshot.lsn).await?;
     let connections = begin_transactions(migration, "waterline_migration.lanes").await?;
     drop(guard);
-    let read_source = async |table: &Table, query: &str| {
-        migration.source.run_script(&snapshot.format_script(table, &table.format_read_script(query, "ROLLBACK"))).await
-    };
-    Ok((snapshot.lsn, compare_tables(tables, read_source, connections).await?))
+    Ok((snapshot.lsn, compare_tables(migration, tables.iter(), &SourceView::Snapshot(&snapshot), &connections).await?))
 }
 
 /// Fails if the rewrite of one of `tables` has changed values.

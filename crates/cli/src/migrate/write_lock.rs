@@ -74,9 +74,9 @@ impl WriteLock {
         if input.write_all(format!("{script}\n;\n\\echo {END_OF_OUTPUT}\n").as_bytes()).await.is_ok() {
             while let Some(line) = self.output_lines.next_line().await? {
                 if line == END_OF_OUTPUT {
-                    return Ok(output);
+                    return Ok(output.trim_end().to_owned());
                 }
-                output += &line;
+                output += &(line + "\n");
             }
         }
         let mut message = String::new();

@@ -2,6 +2,7 @@
 
 mod expression_role;
 pub mod functions;
+mod generated_columns;
 mod inverted_costs;
 mod offload;
 pub mod planner;
@@ -50,4 +51,5 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     replication::install_hooks();
     restricted_role::define_settings();
     expression_role::define_settings();
+    generated_columns::define_settings();
 }

@@ -10,6 +10,7 @@ use std::ffi::{CString, c_char, c_int, c_void};
 use pgrx::pg_sys::{self, NodeTag, Oid, QueryDesc};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
+use super::generated_columns::SuspendedGeneration;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
 
@@ -127,7 +128,10 @@ unsafe extern "C-unwind" fn run_utility(
     let hook = get_next_hook(|hooks| hooks.run_utility);
     let run_statement =
         || call_guarded!(hook(plan, text, is_read_only, context, parameters, environment, destination, completion));
-    match (*(*plan).utilityStmt).type_ {
+    let statement_type = (*(*plan).utilityStmt).type_;
+    let can_supply_values = matches!(statement_type, NodeTag::T_CopyStmt | NodeTag::T_ExplainStmt);
+    let _suspension = can_supply_values.then(|| SuspendedGeneration::suspend_generation());
+    match statement_type {
         NodeTag::T_CopyStmt | NodeTag::T_TruncateStmt => run_restricted(run_statement),
         _ => run_statement(),
     }
