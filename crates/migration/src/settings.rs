@@ -53,6 +53,16 @@ impl SourceSettings {
         String::from_iter(custom_values.map(|(name, value)| format_assignment(name, value)))
     }
 
+    /// Returns a script after which the transaction reads `table` as its owner. The planner calls the functions of its indexes.
+    pub fn format_read_script(&self, table: &Table) -> String {
+        format!(
+            "{}{}{}",
+            format_role_statement(""),
+            self.format_custom_script(),
+            format_role_statement(&table.owner_name)
+        )
+    }
+
     /// Returns a script after which the transaction writes `table` as its owner.
     /// `has_generated_values` means that the rows include the table's stored generated columns.
     pub fn format_write_script(&self, table: &Table, has_generated_values: bool) -> String {

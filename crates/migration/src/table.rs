@@ -139,6 +139,20 @@ impl Table {
         Vec::from_iter(self.columns.iter().map(|column| column.quoted_name.as_str())).join(", ")
     }
 
+    pub fn format_stored_columns(&self) -> String {
+        self.stored_column_names.join(", ")
+    }
+
+    /// Whether a read of the source fires event triggers.
+    pub fn has_triggering_read(&self) -> bool {
+        self.fires_event_triggers && self.can_query()
+    }
+
+    /// Returns a script that prints the rows of `query`, or all rows if this table cannot be queried.
+    pub fn format_rows_script(&self, query: &str) -> String {
+        if self.can_query() { self.format_read_script(query, "ROLLBACK") } else { self.format_export_statement() }
+    }
+
     /// If not, the source is read by [`Self::format_export_statement`], which cannot return a generated column.
     pub fn can_query(&self) -> bool {
         !self.fires_event_triggers || self.has_generated_columns()
@@ -146,7 +160,7 @@ impl Table {
 
     /// Returns a COPY of all rows. It is not planned, so it calls no function of the owner and needs no DDL.
     pub fn format_export_statement(&self) -> String {
-        format!("COPY {} TO STDOUT", self.format_copy_target(&self.stored_column_names.join(", ")))
+        format!("COPY {} TO STDOUT", self.format_copy_target(&self.format_stored_columns()))
     }
 
     /// Returns a psql script that prints the result of `query`, which reads this table, in the text format of COPY, and then

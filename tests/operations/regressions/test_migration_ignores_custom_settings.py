@@ -35,3 +35,16 @@ def test_setting_of_database(shared_cluster: Cluster, tmp_path: Path) -> None:
     ):
         migration.query_source("ALTER DATABASE database_tax SET shop.tax_percent = 20")
         check_tax(migration, "current_setting('shop.tax_percent')", argument="100")
+
+
+def test_index_reads_setting_of_database(shared_cluster: Cluster, tmp_path: Path) -> None:
+    with (
+        run_stock_postgres("wal_level=logical") as server_url,
+        create_migration(shared_cluster, server_url, "indexed_tax", tmp_path) as migration,
+    ):
+        migration.query_source("ALTER DATABASE indexed_tax SET shop.tax_percent = 20")
+        schema = SCHEMA.format(percent="current_setting('shop.tax_percent')", argument="net")
+        migration.query_source(f"{schema}; CREATE INDEX ON orders ((compute_tax(net) + compute_tax(100)))")
+        migration.start_migration()
+        migration.run_command("verify")
+        migration.run_command("cutover")

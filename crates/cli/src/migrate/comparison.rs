@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::Mutex;
-use waterline_migration::settings::format_role_statement;
 use waterline_migration::source::wait_for_output;
 use waterline_migration::table::Table;
 use waterline_migration::target::Connection;
@@ -113,7 +112,7 @@ impl TableComparison<'_, '_> {
         let Self { migration, view, connection, table } = *self;
         if table.can_query() {
             // A restored child table can have its inherited columns in another order.
-            let hash_sum = format_hash_sum(&table.stored_column_names.join(", "));
+            let hash_sum = format_hash_sum(&table.format_stored_columns());
             let query = format!("SELECT format('%s rows, checksum %s', count(*), {hash_sum}) FROM ONLY {}", table.name);
             let (expected, rows) =
                 tokio::try_join!(view.query_table(migration, table, &query), connection.query_rows(&query, &[]))?;
@@ -170,7 +169,7 @@ impl TableComparison<'_, '_> {
     }
 
     async fn describe_difference(&self) -> Result<Option<String>> {
-        self.connection.execute_script(&format_role_statement(&self.table.owner_name)).await?;
+        self.connection.execute_script(&self.migration.plan.settings.format_read_script(self.table)).await?;
         let (expected, actual) = self.fetch_checksums().await?;
         if actual == expected {
             return Ok(None);

@@ -16,7 +16,7 @@ use tokio::process::Child;
 use tokio::sync::{Mutex, Semaphore};
 use waterline_client::Client;
 use waterline_migration::PermanentError;
-use waterline_migration::settings::{format_role_statement, quote_literal};
+use waterline_migration::settings::quote_literal;
 use waterline_migration::source::wait_for_output;
 use waterline_migration::table::Table;
 use waterline_migration::target::{Connection, copy_from_bytes};
@@ -140,7 +140,7 @@ impl Copier<'_> {
 
     /// Starts to read the page range `task`, or all rows of a table that cannot be queried.
     fn spawn_reader(&self, table: &Table, copy: &TableCopy, task: i64) -> Result<Child> {
-        let (columns, first_page) = (table.stored_column_names.join(", "), task * copy.task_page_count);
+        let (columns, first_page) = (table.format_stored_columns(), task * copy.task_page_count);
         let query = format!(
             "SELECT {columns} FROM ONLY {} WHERE ctid >= '({first_page},0)' AND ctid < '({},0)'",
             table.name,
@@ -149,11 +149,7 @@ impl Copier<'_> {
         let script = format!(
             "SET enable_seqscan = off; SET synchronize_seqscans = off; SET lc_monetary = {}; {}",
             quote_literal(self.migration.plan.settings.get_transfer_locale()),
-            if table.can_query() {
-                table.format_read_script(&query, "ROLLBACK")
-            } else {
-                table.format_export_statement()
-            }
+            table.format_rows_script(&query)
         );
         self.migration.source.spawn_script(&copy.snapshot.format_script(table, &script))
     }
@@ -168,7 +164,7 @@ impl Copier<'_> {
     ) -> Result<()> {
         let script = self.migration.plan.settings.format_write_script(table, table.has_generated_columns());
         connection.execute_script(&script).await?;
-        let statement = table.format_copy_statement(&table.stored_column_names.join(", "));
+        let statement = table.format_copy_statement(&table.format_stored_columns());
         match input {
             TaskInput::Pages(task) => {
                 let producer = self.spawn_reader(table, copy, task)?;
@@ -243,8 +239,9 @@ impl Copier<'_> {
                 abort_job(&self.client, id).await?;
             }
         }
-        // The planner evaluates the constant parts of index expressions.
-        connection.execute_script(&format!("BEGIN; {}", format_role_statement(&table.owner_name))).await?;
+        connection
+            .execute_script(&format!("BEGIN; {}", self.migration.plan.settings.format_read_script(table)))
+            .await?;
         let rows = connection.query_rows(&format!("SELECT FROM ONLY {} LIMIT 1", table.name), &[]).await?;
         connection.execute_script("COMMIT").await?;
         Ok(!rows.is_empty())
@@ -281,7 +278,8 @@ impl Copier<'_> {
                 self.add_progress(size_bytes);
             }
         }
-        connection.execute_script(&format!("ANALYZE {}", table.name)).await?;
+        let settings_script = self.migration.plan.settings.format_custom_script();
+        connection.execute_script(&format!("{settings_script} ANALYZE {}", table.name)).await?;
         let statement = "UPDATE waterline_migration.copies SET is_finished = true WHERE table_oid = $1";
         connection.query_rows(statement, &[&table.oid]).await.map(drop)
     }

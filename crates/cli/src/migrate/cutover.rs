@@ -244,7 +244,7 @@ async fn compare_locked_tables<'a>(
 ) -> Result<Vec<Difference<'a>>> {
     let connections = begin_transactions(migration, "pg_class").await?;
     let (triggering_tables, other_tables): (Vec<_>, Vec<_>) =
-        migration.plan.tables.iter().partition(|table| table.fires_event_triggers && table.can_query());
+        migration.plan.tables.iter().partition(|table| table.has_triggering_read());
     let comparison = compare_tables(migration, other_tables.into_iter(), &SourceView::Latest, &connections);
     let mut differences = lock.run_without_waiters(comparison).await?;
     if !triggering_tables.is_empty() {

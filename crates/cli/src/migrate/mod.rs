@@ -13,6 +13,7 @@ mod snapshot;
 mod start;
 mod state;
 mod status;
+mod trial_rows;
 mod verify;
 mod worker;
 mod write_lock;

@@ -14,7 +14,9 @@ use super::preparation::SUSPEND_OBJECTS;
 use super::schema::compare_column_orders;
 use super::settings::{SettingsDescription, find_rejected_settings};
 use super::state::Migration;
+use super::trial_rows::try_first_rows;
 
+pub const RELATIONS_CLAUSE: &str = include_str!("report_relations.sql");
 const RELATION_QUERY: &str = "
 SELECT oid::regclass::text FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm', 'S') AND relpersistence <> 't'
     AND relnamespace::regnamespace::text <> 'waterline' LIMIT 1";
@@ -40,7 +42,7 @@ pub async fn open_maintenance_connection(migration: &Migration) -> Result<Connec
 
 /// Restores the schema into a scratch database. An error that several objects have is reported for the first.
 /// Also returns the names of the source's settings that the target rejects.
-async fn try_schema(migration: &Migration) -> Result<(Vec<Finding>, Vec<String>)> {
+async fn try_schema(migration: &Migration, can_read_rows: bool) -> Result<(Vec<Finding>, Vec<String>)> {
     let dump_entries = split_dump(&migration.plan.schema_dump)?;
     let path_hash = xxhash_rust::xxh3::xxh3_64(migration.directory.path.as_os_str().as_encoded_bytes());
     let (maintenance, name) = (open_maintenance_connection(migration).await?, format!("waterline_trial_{path_hash:x}"));
@@ -88,6 +90,9 @@ async fn try_schema(migration: &Migration) -> Result<(Vec<Finding>, Vec<String>)
     }
     let mut findings = compare_column_orders(migration, &connection).await?;
     findings.extend(refusals.into_iter().map(|message| Finding { is_refusal: true, message }));
+    if can_read_rows && findings.iter().all(|finding| !finding.is_refusal) {
+        findings.extend(try_first_rows(migration, &settings, &connection).await?);
+    }
     let rejected_names = find_rejected_settings(&migration.plan.settings, &connection).await?;
     drop(connection);
     maintenance.execute_script(&drop_statement).await?;
@@ -127,7 +132,7 @@ fn list_table_warnings(table: &Table) -> impl Iterator<Item = Finding> {
              and the cutover compares the whole table",
         ),
         (
-            table.fires_event_triggers && table.has_generated_columns(),
+            table.has_triggering_read(),
             "so its read fires an event trigger that the role cannot disable, and fails if that trigger raises an error \
              or writes the table",
         ),
@@ -144,8 +149,11 @@ pub async fn print_report(
     database: &SourceDatabase,
     source_settings: &SettingsDescription,
 ) -> Result<()> {
-    let mut findings: Vec<Finding> = migration.source.query_rows(include_str!("report.sql")).await?;
-    let (schema_findings, rejected_names) = migration.retry_operation(async || try_schema(migration).await).await?;
+    let mut findings: Vec<Finding> =
+        migration.source.query_rows(&format!("{RELATIONS_CLAUSE}{}", include_str!("report.sql"))).await?;
+    let can_read_rows = findings.iter().all(|finding| !finding.is_refusal);
+    let (schema_findings, rejected_names) =
+        migration.retry_operation(async || try_schema(migration, can_read_rows).await).await?;
     findings.extend(schema_findings);
     findings.extend(migration.plan.tables.iter().flat_map(list_table_warnings));
     let login = migration.source.create_psql_command("&replication=database").output().await?;
