@@ -186,11 +186,10 @@ impl Copier<'_> {
         let add_task_progress = |task: u32| {
             self.add_progress(if i64::from(task) < copy.task_count { size_bytes / copy.task_count as u64 } else { 0 })
         };
-        let run_task = |input| {
+        let run_task = |(permit, input)| {
             let task = task_count.replace(task_count.get() + 1);
             async move {
                 if !state.is_task_finished(task) {
-                    let _permit = self.task_permits.acquire().await?;
                     waterline_types::fail_points::pause_if_enabled("migration_before_copy_task");
                     let connection = self.migration.target.open_connection().await?;
                     connection
@@ -202,6 +201,7 @@ impl Copier<'_> {
                     connection.execute_script("BEGIN").await?;
                     self.copy_rows(&connection, table, copy, input).await?;
                 }
+                drop(permit);
                 add_task_progress(task);
                 anyhow::Ok(())
             }
@@ -210,6 +210,11 @@ impl Copier<'_> {
             true => stream::iter((0..copy.task_count).map(|task| Ok(TaskInput::Pages(task)))).left_stream(),
             false => split_export(self.spawn_reader(table, copy, 0)?).right_stream(),
         };
+        // The permit precedes the read, and so also limits the memory of all exports.
+        let inputs = stream::try_unfold(Box::pin(inputs), |mut inputs| async move {
+            let permit = self.task_permits.acquire().await?;
+            anyhow::Ok(inputs.try_next().await?.map(|input| ((permit, input), inputs)))
+        });
         inputs.try_for_each_concurrent(self.migration.plan.job_count, run_task).await?;
         (task_count.get()..u32::try_from(copy.task_count)?).for_each(add_task_progress);
         job.wait_for_staged_files().await?;
