@@ -33,4 +33,6 @@ def test_cold_read_beside_inserts(cluster: Cluster) -> None:
         finally:
             cluster.resume_node("object-store")
     assert read.result().sqlstate == "58030"
+    # One timeout of 8 s is within the documented limit of 10 s.
+    assert (read.result().message or "").endswith("within 8s")
     assert sum_metric(cluster, "pageserver", "waterline_pageserver_cold_read_timeouts_total") == 1
