@@ -47,6 +47,8 @@ enum Command {
     BenchReports(Forwarded),
     /// Queue many clients on one row beside a load; see `cargo xtask bench-hot-row --help`
     BenchHotRow(Forwarded),
+    /// Show where a load's time goes on a local cluster; see `cargo xtask bench-profile --help`
+    BenchProfile(Forwarded),
     /// Measure the change feed's lag and rate; see `cargo xtask bench-feed --help`
     BenchFeed(Forwarded),
     /// Measure what clients see during one named fault; see `cargo xtask bench-failover --help`
@@ -128,6 +130,9 @@ fn main() -> Result<()> {
         }
         Command::BenchReports(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.reports", &forwarded.arguments)
+        }
+        Command::BenchProfile(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.time_profile", &forwarded.arguments)
         }
         Command::BenchFeed(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.change_feed", &forwarded.arguments)
