@@ -85,13 +85,20 @@ pub unsafe fn wait_for_input(timeout: Duration) -> bool {
     true
 }
 
+/// Waits until the client's socket has `socket_event` or the latch is set.
+unsafe fn wait_for_socket(socket_event: u32, wait_event: u32) {
+    let events = (pg_sys::WL_LATCH_SET | pg_sys::WL_EXIT_ON_PM_DEATH | socket_event) as c_int;
+    // The wait would register its event set with the resource owner, which a failed block has already released.
+    let owner = (&raw mut pg_sys::CurrentResourceOwner).replace(std::ptr::null_mut());
+    pg_sys::WaitLatchOrSocket(pg_sys::MyLatch, events, waterline_get_port_socket(), -1, wait_event);
+    pg_sys::CurrentResourceOwner = owner;
+    pg_sys::ResetLatch(pg_sys::MyLatch);
+}
+
 /// Waits until PostgreSQL has input to read, and meanwhile absorbs signal barriers and handles a termination.
 pub unsafe fn wait_for_input_or_exit() {
     while !wait_for_input(Duration::ZERO) {
-        let events = (pg_sys::WL_LATCH_SET | pg_sys::WL_SOCKET_READABLE | pg_sys::WL_EXIT_ON_PM_DEATH) as c_int;
-        let wait_event = pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ;
-        pg_sys::WaitLatchOrSocket(pg_sys::MyLatch, events, waterline_get_port_socket(), -1, wait_event);
-        pg_sys::ResetLatch(pg_sys::MyLatch);
+        wait_for_socket(pg_sys::WL_SOCKET_READABLE, pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ);
         pgrx::check_for_interrupts!();
     }
 }
@@ -171,10 +178,7 @@ unsafe extern "C-unwind" fn flush_dedicated_messages() -> c_int {
         if status != 0 || !call_guarded!((methods.is_send_pending)()) {
             return status;
         }
-        let events = (pg_sys::WL_LATCH_SET | pg_sys::WL_SOCKET_WRITEABLE | pg_sys::WL_EXIT_ON_PM_DEATH) as c_int;
-        let wait_event = pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_WRITE;
-        pg_sys::WaitLatchOrSocket(pg_sys::MyLatch, events, waterline_get_port_socket(), -1, wait_event);
-        pg_sys::ResetLatch(pg_sys::MyLatch);
+        wait_for_socket(pg_sys::WL_SOCKET_WRITEABLE, pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_WRITE);
     }
     call_guarded!((methods.flush)())
 }

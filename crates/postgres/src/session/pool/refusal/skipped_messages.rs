@@ -99,11 +99,14 @@ unsafe extern "C-unwind" fn record_messages(_argument: *mut c_void) {
     };
     // PostgreSQL discards a cancel request that arrives between two messages.
     pg_sys::QueryCancelHoldoffCount += 1;
+    // An error would lose a message, and would start another recording.
+    let should_exit_on_error = (&raw mut pg_sys::ExitOnAnyError).replace(true);
     let buffer = pg_sys::makeStringInfo();
     while let Some(tag) = read_message(buffer, SKIPPED_TAGS) {
         let body = std::slice::from_raw_parts((*buffer).data.cast(), (*buffer).len as usize);
         STATEMENTS.borrow_mut().insert_message(tag, body, failure.is_in_block, find_source);
     }
+    pg_sys::ExitOnAnyError = should_exit_on_error;
     pg_sys::QueryCancelHoldoffCount -= 1;
 }
 
