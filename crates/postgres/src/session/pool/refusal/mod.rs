@@ -42,6 +42,8 @@ static ASSIGNMENTS: BackendLocal<RefCell<RefusedStatements>> =
     BackendLocal::new(RefCell::new(RefusedStatements::EMPTY));
 /// The start time of the message that last added to `ASSIGNMENTS`.
 static ASSIGNMENT_TIMESTAMP: BackendLocal<Cell<pg_sys::TimestampTz>> = BackendLocal::new(Cell::new(0));
+/// A refusal has failed the open subtransaction. Until a ROLLBACK TO, a COMMIT would roll back `ASSIGNMENTS`.
+static IS_SAVEPOINT_REFUSED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn replace_statements(statements: RefusedStatements) -> RefusedStatements {
     STATEMENTS.replace(statements)
@@ -57,6 +59,7 @@ unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::T
     use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT};
     if matches!(event, XACT_EVENT_COMMIT | XACT_EVENT_ABORT) {
         STATEMENTS.borrow_mut().end_transaction(TOP_NESTING_LEVEL, event == XACT_EVENT_COMMIT);
+        IS_SAVEPOINT_REFUSED.set(false);
         if ASSIGNMENT_TIMESTAMP.take() != 0 {
             ASSIGNMENTS.take();
         }
@@ -70,7 +73,11 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     _parent_id: pg_sys::SubTransactionId,
     _argument: *mut c_void,
 ) {
-    use pg_sys::SubXactEvent::{SUBXACT_EVENT_ABORT_SUB, SUBXACT_EVENT_COMMIT_SUB};
+    use pg_sys::SubXactEvent::{SUBXACT_EVENT_ABORT_SUB, SUBXACT_EVENT_COMMIT_SUB, SUBXACT_EVENT_START_SUB};
+    // ROLLBACK TO restarts the savepoint's subtransaction.
+    if event == SUBXACT_EVENT_START_SUB {
+        IS_SAVEPOINT_REFUSED.set(false);
+    }
     if matches!(event, SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB) {
         let nesting_level = pg_sys::GetCurrentTransactionNestLevel();
         STATEMENTS.borrow_mut().end_transaction(nesting_level, event == SUBXACT_EVENT_COMMIT_SUB);
@@ -105,12 +112,31 @@ unsafe fn find_message_portal<'a>(text: &[u8]) -> Option<&'a pg_sys::PortalData>
 /// Returns the statement of the current message, with the arguments of its portal.
 unsafe fn describe_statement() -> Option<Statement> {
     let text = get_statement_text()?;
-    let arguments = match find_message_portal(text) {
+    Some(build_statement(text, find_message_portal(text)))
+}
+
+unsafe fn build_statement(text: &[u8], portal: Option<&pg_sys::PortalData>) -> Statement {
+    let arguments = match portal {
         None => Arguments::Unbound,
         Some(portal) if portal.portalParams.is_null() || !pg_sys::IsTransactionState() => Arguments::Unknown,
         Some(portal) => arguments::serialize_arguments(portal.portalParams),
     };
-    Some(Statement { source: Source::Text(Bytes::copy_from_slice(text)), arguments })
+    Statement { source: Source::Text(Bytes::copy_from_slice(text)), arguments }
+}
+
+/// Returns the statements of the portals that an Execute message has yet to start. A held cursor has already run its query.
+unsafe fn list_unstarted_statements() -> Vec<Statement> {
+    let is_unstarted = |portal: &&pg_sys::PortalData| {
+        let is_ready = portal.visible && portal.status == pg_sys::PortalStatus::PORTAL_READY;
+        // A portal that returns no rows is always at its end, and is no longer ready once it has run.
+        let has_run = !portal.atStart || portal.atEnd && portal.strategy != pg_sys::PortalStrategy::PORTAL_MULTI_QUERY;
+        is_ready && !has_run && portal.holdStore.is_null()
+    };
+    let portals: Vec<_> = block::iter_portals().filter(is_unstarted).collect();
+    portals
+        .into_iter()
+        .map(|portal| build_statement(CStr::from_ptr(portal.sourceText).to_bytes(), Some(portal)))
+        .collect()
 }
 
 /// Must run before a statement assigns a parameter for the session.
@@ -155,17 +181,33 @@ pub unsafe fn observe_error(body: &[u8]) {
 #[cold]
 unsafe fn record_failed_message() {
     let is_in_block = pg_sys::IsTransactionBlock();
-    // The client must react to an error in a savepoint to keep or to end its block.
     if pg_sys::GetCurrentTransactionNestLevel() == TOP_NESTING_LEVEL {
-        for (_, statement) in ASSIGNMENTS.take().list_pending_statements() {
-            STATEMENTS.borrow_mut().insert_statement(statement, is_in_block);
-        }
+        record_lost_assignments(is_in_block);
+    } else {
+        IS_SAVEPOINT_REFUSED.set(true);
     }
     if !super::is_batch_buffered() {
         let statement = describe_statement();
         skipped_messages::begin_recording(statement.as_ref().map(|statement| statement.source.clone()), is_in_block);
         statement.into_iter().for_each(|statement| STATEMENTS.borrow_mut().insert_statement(statement, is_in_block));
     }
+    // The skipped messages may include an Execute, which has no text.
+    for statement in list_unstarted_statements() {
+        STATEMENTS.borrow_mut().insert_statement(statement, is_in_block);
+    }
+}
+
+#[cold]
+fn record_lost_assignments(is_in_block: bool) {
+    for (_, statement) in ASSIGNMENTS.take().list_pending_statements() {
+        STATEMENTS.borrow_mut().insert_statement(statement, is_in_block);
+    }
+}
+
+unsafe fn is_commit_request(utility_statement: *const pg_sys::Node) -> bool {
+    use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_PREPARE};
+    utility_statement.as_ref().is_some_and(|node| node.type_ == NodeTag::T_TransactionStmt)
+        && matches!((*utility_statement.cast::<pg_sys::TransactionStmt>()).kind, TRANS_STMT_COMMIT | TRANS_STMT_PREPARE)
 }
 
 /// Must run before a dedicated backend sends ReadyForQuery, so that what the client sends in reaction to that runs.
@@ -190,6 +232,9 @@ pub unsafe fn check_refusal(utility_statement: *const pg_sys::Node) {
     {
         pg_sys::ExitOnAnyError |= DEADLINE.get().is_some_and(|deadline| Instant::now() >= deadline);
         Report::new("40001", PIPELINE_ERROR_MESSAGE).raise();
+    }
+    if IS_SAVEPOINT_REFUSED.get() && is_commit_request(utility_statement) {
+        record_lost_assignments(false);
     }
     if !STATEMENTS.borrow().is_empty() && !pg_sys::proc_exit_inprogress {
         repetitions::check_refused_statements(utility_statement);
