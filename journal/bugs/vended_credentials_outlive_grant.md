@@ -1,16 +1,12 @@
 # vended_credentials_outlive_grant
 
+- **Status:** Open.
 - **Found by:** A model that tested privileges.
-- **Symptom:** After a token was removed, its vended credentials read the table's later files until they expired. The reader needed a file's name, which has 64 random bits and cannot be listed.
-- **Cause:** The session policy allowed the table's whole prefix, and STS cannot revoke one session.
-- **Fix:** Writers tag each column file and metadata object with its creation time and a digest of the tokens and grants. One Deny of constant size refuses an object that is later than the session and has another digest. The time keeps started queries running, and the digest leaves sessions unchanged while the configuration is. A writer rereads its configuration file for each upload, since the catalog may notice a revocation first.
-- **Failed attempts:**
-  - *A policy that ends at the time in the file ids.* A policy has 2,048 bytes and only wildcards on keys, no ranges. After 12 folds, a table of 8 partitions needed 49 prefixes in two sessions instead of 10 in one. One Deny of the later times takes up to 48 patterns.
-  - *A session that ends at the time of its position.* DuckDB uses one credential for all positions of a table in a join, and got 403 after a change of tokens. So a session ends at the time of its issue.
-- **Cost:**
-  - On AWS the writers need `s3:PutObjectTagging`, and tags are billed.
-  - The Deny takes about 250 bytes, so a session covers about five partitions fewer.
-  - The first load of a table after each fold requests a session, after its metadata is written. A session used to serve all loads for 15 minutes.
-  - While the machines' tokens differ or change, a DuckDB query over several positions of one table can get 403.
-- **Limits:** It was tested with the built-in store and MinIO, not with AWS, which declares the tag's condition key as a string. A store that ignores the numeric comparison behaves as before. A writer whose clock is behind the catalog's leaves readable what it writes within that difference of a session's issue.
-- **Tests:** `test_vended_credentials_outlive_grant.py`, `tests/analytics/test_credential_revocation.py`.
+- **Symptom:** After a token is removed, its vended credentials read the table's later files until they expire. The reader needs a file's name, which has 64 random bits and cannot be listed.
+- **Cause:** The session policy allows the table's whole prefix, and STS cannot revoke one session.
+- **Fix:** None. The store decides by a policy that is fixed when the credentials are issued, and by the key alone. So either the policy ends at the files of that moment, or later keys must show which grants still hold.
+  - *Built and withdrawn:* a policy that ends at the time in the file ids, through `find_separating_prefixes`. The test passed with it. The earlier objection, that Iceberg Java keeps a table's first credentials on a refresh, is true of 1.4.2 but hardly matters, because every catalog path names a fixed position. The size does: a policy has 2,048 bytes and only wildcards, no ranges. After 12 folds, a table of 8 partitions needed 49 prefixes in two sessions instead of 10 in one, and an engine that uses one session is then denied its own table.
+  - *Computed, not built:* one Deny of the later times for all partitions takes up to 48 patterns of about 30 bytes at a precision of one second, which leaves room for about 7 partitions instead of 30 to 50.
+  - *Built and withdrawn (8e496d21):* writers tagged each object with its creation time and a digest of the grants, and one Deny of about 250 bytes refused later objects with another digest. The test passed on the built-in store and on MinIO. It caused [`denied_tagging_stops_tiering`](denied_tagging_stops_tiering.md) and [`session_covers_fewer_partitions`](session_covers_fewer_partitions.md). The second cannot be removed, because any condition takes bytes from the policy, and both are worse than a read that needs a random name. It also made an STS call after each fold.
+  - *Untried:* a counter of revocations in the names of new files, which is a change of format for every writer; and remote signing, which puts the catalog on the path of every read.
+- **Tests:** `test_vended_credentials_outlive_grant.py`, marked as an expected failure.

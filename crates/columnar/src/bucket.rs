@@ -14,15 +14,11 @@ use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, Certificate, ClientOptions, CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult,
     MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RetryConfig,
-    TagSet,
 };
-use waterline_protocol::ClusterConfig;
-use waterline_protocol::analytics::CredentialVending;
 use waterline_protocol::config::{CredentialSource, ObjectStoreConfig};
 use waterline_types::{Error, Result, error};
 
 use crate::listing::ListingConnector;
-use crate::object_tags::add_object_tags;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const LARGE_UPLOAD_BYTES: usize = 1 << 20;
@@ -85,30 +81,13 @@ pub fn open_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectSto
     open_with_limits(config, DEFAULT_LIMITS)
 }
 
-/// Like [`open_object_store`], for a process that writes column files or Iceberg metadata. Those get their
-/// [tags](crate::object_tags) if the catalog vends credentials.
-pub fn open_tagging_store(config: &ClusterConfig) -> Result<Arc<dyn ObjectStore>> {
-    let tagging_config = (config.analytics.credential_vending == CredentialVending::Sts).then(|| config.clone());
-    create_store(&config.object_store, DEFAULT_LIMITS, tagging_config)
-}
-
 pub(crate) fn open_with_limits(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<Arc<dyn ObjectStore>> {
-    create_store(config, limits, None)
-}
-
-fn create_store(
-    config: &ObjectStoreConfig,
-    limits: RequestLimits,
-    tagging_config: Option<ClusterConfig>,
-) -> Result<Arc<dyn ObjectStore>> {
-    let prefix = Path::parse(&config.prefix)
-        .map_err(|cause| error!(InvalidInput, "object_store.prefix {:?} is invalid: {cause}", config.prefix))?;
     let clients = S3Clients {
         default_client: build_client(config, limits)?,
         upload_client: build_client(config, UPLOAD_LIMITS)?,
-        prefix: prefix.clone(),
-        tagging_config,
     };
+    let prefix = Path::parse(&config.prefix)
+        .map_err(|cause| error!(InvalidInput, "object_store.prefix {:?} is invalid: {cause}", config.prefix))?;
     Ok(Arc::new(PrefixStore::new(clients, prefix)))
 }
 
@@ -178,16 +157,6 @@ fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<Ama
 struct S3Clients {
     default_client: AmazonS3,
     upload_client: AmazonS3,
-    prefix: Path,
-    tagging_config: Option<ClusterConfig>,
-}
-
-impl S3Clients {
-    fn add_tags(&self, tags: &mut TagSet, path: &Path) {
-        if let Some((config, relative_parts)) = self.tagging_config.as_ref().zip(path.prefix_match(&self.prefix)) {
-            add_object_tags(tags, config, &relative_parts.collect());
-        }
-    }
 }
 
 impl std::fmt::Display for S3Clients {
@@ -241,14 +210,8 @@ impl ResumableBody {
 
 #[async_trait]
 impl ObjectStore for S3Clients {
-    async fn put_opts(
-        &self,
-        path: &Path,
-        payload: PutPayload,
-        mut options: PutOptions,
-    ) -> object_store::Result<PutResult> {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> object_store::Result<PutResult> {
         count_request("put");
-        self.add_tags(&mut options.tags, path);
         let is_large = payload.content_length() > LARGE_UPLOAD_BYTES;
         if is_large { &self.upload_client } else { &self.default_client }.put_opts(path, payload, options).await
     }
@@ -256,10 +219,9 @@ impl ObjectStore for S3Clients {
     async fn put_multipart_opts(
         &self,
         path: &Path,
-        mut options: PutMultipartOptions,
+        options: PutMultipartOptions,
     ) -> object_store::Result<Box<dyn MultipartUpload>> {
         count_request("put_multipart");
-        self.add_tags(&mut options.tags, path);
         self.upload_client.put_multipart_opts(path, options).await
     }
 

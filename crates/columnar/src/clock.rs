@@ -19,7 +19,7 @@ pub(crate) fn observe_unix_ms(unix_ms: u64) {
     MIN_START_UNIX_US.fetch_max(unix_ms.saturating_mul(1000).saturating_sub(get_elapsed_us()), Ordering::Relaxed);
 }
 
-pub fn get_unix_us() -> u64 {
+pub(crate) fn get_unix_us() -> u64 {
     let system_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
     system_us.max(MIN_START_UNIX_US.load(Ordering::Relaxed).saturating_add(get_elapsed_us()))
 }

@@ -52,11 +52,7 @@ impl FileId {
 
     /// Returns when [`generate`](Self::generate) was called, by the writer's clock.
     pub fn get_creation_time(self) -> SystemTime {
-        UNIX_EPOCH + Duration::from_micros(self.get_creation_unix_us())
-    }
-
-    pub fn get_creation_unix_us(self) -> u64 {
-        (self.0 >> 64) as u64
+        UNIX_EPOCH + Duration::from_micros((self.0 >> 64) as u64)
     }
 }
 

@@ -11,7 +11,6 @@ mod format;
 mod interval_tree;
 mod listing;
 pub mod manifest;
-pub mod object_tags;
 mod outage;
 pub mod postgres_catalog;
 mod read;
@@ -20,7 +19,7 @@ mod store;
 mod table_files;
 mod write;
 
-pub use bucket::{convert_store_error, create_client_options, get_root_uri, open_object_store, open_tagging_store};
+pub use bucket::{convert_store_error, create_client_options, get_root_uri, open_object_store};
 pub use decoder_panics::is_catching_decoder_panic;
 pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, IcebergColumn,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, watch};
 use waterline_columnar::manifest::ManifestReader;
 use waterline_columnar::manifest::rpc::MetadataRequest;
-use waterline_columnar::open_tagging_store;
+use waterline_columnar::open_object_store;
 use waterline_protocol::singleton::{Assignment, send_heartbeats};
 use waterline_protocol::transport::{Listener, Transport};
 use waterline_protocol::{LogClient, NodeContext};
@@ -32,7 +32,7 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
 async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     let transport = Transport::new(&context.config)?;
     let listener = Listener::bind(&transport, context.node.get_listen_address()).await?;
-    let store = open_tagging_store(&context.config)?;
+    let store = open_object_store(&context.config.object_store)?;
     let log = LogClient::new(&context.config, &transport);
     let reader = Arc::new(ManifestReader::new(store.clone()));
     let settings = &context.config.settings;

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use waterline_types::{TableDescriptor, TableId};
 
 use crate::ClusterConfig;
@@ -75,13 +74,6 @@ pub struct Grant {
 pub struct Principal {
     /// `None` grants every table that is not hidden.
     grants: Option<Arc<[Grant]>>,
-}
-
-/// Returns a value that changes with every analytics token and grant of `config`, and reveals none of them.
-pub fn compute_grants_digest(config: &ClusterConfig) -> u64 {
-    let tokens = Vec::from_iter(config.credentials.iter_analytics_tokens());
-    let bytes = postcard::to_stdvec(&(tokens, &config.analytics.users)).expect("tokens and grants are serializable");
-    u64::from_be_bytes(*Sha256::digest(bytes).first_chunk().expect("a SHA-256 digest has 32 bytes"))
 }
 
 impl Principal {

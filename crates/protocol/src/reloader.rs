@@ -32,14 +32,9 @@ trait Reload: Send {
 
 impl<T: Send + Sync> Reload for State<T> {
     fn reload_if_due(&mut self) {
-        if self.load_time.elapsed() >= RELOAD_INTERVAL {
-            self.reload_value();
+        if self.load_time.elapsed() < RELOAD_INTERVAL {
+            return;
         }
-    }
-}
-
-impl<T> State<T> {
-    fn reload_value(&mut self) {
         self.load_time = Instant::now();
         let result = (self.load_value)().map(|value| self.value = Arc::new(value));
         let error_message = result.err().map(|error| format!("{error:#}"));
@@ -80,11 +75,6 @@ impl<T: Send + Sync + 'static> Reloader<T> {
     pub fn with_restriction(self, restrict_value: impl Fn(&T) -> Option<T> + Send + 'static) -> Self {
         self.0.lock().restrict_value = Some(Box::new(restrict_value));
         self
-    }
-
-    /// Loads the value regardless of `RELOAD_INTERVAL`.
-    pub fn reload_value(&self) {
-        self.0.lock().reload_value();
     }
 
     pub fn get_current(&self) -> Arc<T> {

@@ -72,10 +72,7 @@ impl S3Access for AccessControl {
                         .ok_or_else(|| s3_error!(AccessDenied, "this key cannot read {object_key}"));
                 }
                 let token = context.headers().get("x-amz-security-token").and_then(|token| token.to_str().ok());
-                let conditions = self.sessions.authorize_read(access_key_id, token.unwrap_or_default(), object_key)?;
-                // The operation checks them against the version of the object that it opens.
-                context.extensions_mut().insert(conditions);
-                Ok(())
+                self.sessions.authorize_read(access_key_id, token.unwrap_or_default(), object_key)
             }
             _ => Err(s3_error!(AccessDenied, "{operation} is not allowed with these credentials")),
         }

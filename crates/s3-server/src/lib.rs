@@ -12,7 +12,6 @@ mod reserve;
 mod server;
 mod sessions;
 mod storage;
-mod tags;
 
 use std::path::PathBuf;
 

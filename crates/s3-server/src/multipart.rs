@@ -12,7 +12,6 @@ use s3s::{S3Result, s3_error};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::storage::{ObjectVersion, Storage, WriteCondition, convert_io_error};
-use crate::tags::attach_tags;
 
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_PART_NUMBER: i32 = 10_000;
@@ -26,7 +25,6 @@ struct Part {
 
 struct Upload {
     key: String,
-    tagging: Option<String>,
     last_used_at: Instant,
     parts: BTreeMap<i32, Part>,
     /// Lets a client whose reply was lost repeat the completion.
@@ -39,9 +37,9 @@ pub struct Uploads {
 }
 
 impl Uploads {
-    pub fn create_upload(&self, key: String, tagging: Option<String>) -> String {
+    pub fn create_upload(&self, key: String) -> String {
         let upload_id = format!("{:032x}", rand::random::<u128>());
-        let upload = Upload { key, tagging, last_used_at: Instant::now(), parts: BTreeMap::new(), completed: None };
+        let upload = Upload { key, last_used_at: Instant::now(), parts: BTreeMap::new(), completed: None };
         self.by_id.lock().insert(upload_id.clone(), Arc::new(Mutex::new(upload)));
         upload_id
     }
@@ -75,7 +73,6 @@ impl Uploads {
                 let copied = File::open(&part.path).and_then(|mut source| io::copy(&mut source, staged.as_file_mut()));
                 copied.map_err(convert_io_error)?;
             }
-            attach_tags(staged.as_file(), upload.tagging.as_deref())?;
             let version = storage.commit_object(key, staged, condition)?;
             upload.parts.clear();
             upload.completed = Some(version);

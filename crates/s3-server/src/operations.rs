@@ -1,9 +1,7 @@
 //! The S3 operations that Waterline and analytics engines use, on one bucket. Others answer 501.
 
-use std::fs::File;
 use std::sync::Arc;
 
-use hyper::http::Extensions;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
@@ -11,9 +9,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use crate::body::{receive_body, run_blocking, send_range};
 use crate::faults::FaultAction;
 use crate::multipart::Uploads;
-use crate::sessions::DenyConditions;
 use crate::storage::{Storage, WriteCondition, convert_io_error};
-use crate::tags::attach_tags;
 
 /// S3's limit for a listing page and for a batch delete.
 const MAX_KEYS_PER_REQUEST: i32 = 1000;
@@ -28,10 +24,6 @@ pub struct Operations {
 
 type Reply<T> = S3Result<S3Response<T>>;
 
-fn check_object_tags(extensions: &Extensions, file: &File) -> S3Result<()> {
-    extensions.get::<DenyConditions>().map_or(Ok(()), |conditions| conditions.check_object(file))
-}
-
 #[async_trait::async_trait]
 impl S3 for Operations {
     async fn head_bucket(&self, _: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
@@ -43,15 +35,11 @@ impl S3 for Operations {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        let PutObjectInput { key, body, if_match, if_none_match, tagging, .. } = request.input;
+        let PutObjectInput { key, body, if_match, if_none_match, .. } = request.input;
         let if_none_match = if_none_match.filter(|_| request.extensions.get() != Some(&FaultAction::IgnoreCondition));
         let staged = receive_body(&self.storage, &key, body).await?;
         let (storage, condition) = (self.storage.clone(), WriteCondition { if_match, if_none_match });
-        let version = run_blocking(move || {
-            attach_tags(staged.as_file(), tagging.as_deref())?;
-            storage.commit_object(&key, staged, &condition)
-        })
-        .await?;
+        let version = run_blocking(move || storage.commit_object(&key, staged, &condition)).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(version.to_etag()), ..Default::default() }))
     }
 
@@ -59,7 +47,6 @@ impl S3 for Operations {
         let input = request.input;
         let is_checked = request.credentials.is_none_or(|credentials| credentials.access_key != self.read_write_key_id);
         let (object, version) = self.storage.open_reader(&input.key, is_checked)?;
-        check_object_tags(&request.extensions, &object.file)?;
         if input.if_match.is_some_and(|condition| !version.matches_condition(&condition)) {
             return Err(s3_error!(PreconditionFailed, "If-Match differs from the object's ETag"));
         }
@@ -82,8 +69,7 @@ impl S3 for Operations {
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
-        let (file, version) = self.storage.open_object(&request.input.key)?;
-        check_object_tags(&request.extensions, &file)?;
+        let (_, version) = self.storage.open_object(&request.input.key)?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(version.size_bytes as i64),
             accept_ranges: Some("bytes".to_owned()),
@@ -156,8 +142,8 @@ impl S3 for Operations {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
-        let CreateMultipartUploadInput { bucket, key, tagging, .. } = request.input;
-        let upload_id = Some(self.uploads.create_upload(key.clone(), tagging));
+        let CreateMultipartUploadInput { bucket, key, .. } = request.input;
+        let upload_id = Some(self.uploads.create_upload(key.clone()));
         let (bucket, key) = (Some(bucket), Some(key));
         Ok(S3Response::new(CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() }))
     }

@@ -4,16 +4,12 @@
 //! MAC of the access key id.
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
-
-use crate::storage::convert_io_error;
-use crate::tags::TagCondition;
 
 pub const SESSION_KEY_PREFIX: &str = "ASIA";
 const MAX_POLICY_BYTES: usize = 2048;
@@ -23,30 +19,6 @@ const DURATION_SECONDS_RANGE: std::ops::RangeInclusive<u64> = 900..=43_200;
 struct Grant {
     expires_at_unix_seconds: u64,
     key_prefixes: Vec<String>,
-    /// The tokens of the previous release lack it.
-    #[serde(default)]
-    denials: Vec<Denial>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Denial {
-    key_prefixes: Vec<String>,
-    condition: TagCondition,
-}
-
-/// The conditions under which a session is denied the object of a request.
-#[derive(Clone)]
-pub struct DenyConditions(Vec<TagCondition>);
-
-impl DenyConditions {
-    pub fn check_object(&self, file: &File) -> S3Result<()> {
-        for condition in &self.0 {
-            if condition.matches_object(file).map_err(convert_io_error)? {
-                return Err(s3_error!(AccessDenied, "the session policy denies an object with these tags"));
-            }
-        }
-        Ok(())
-    }
 }
 
 /// The subset of the policy language that is supported. Anything else is refused.
@@ -62,7 +34,6 @@ struct PolicyStatement {
     effect: String,
     action: Vec<String>,
     resource: Vec<String>,
-    condition: Option<TagCondition>,
 }
 
 pub struct SessionAuthority {
@@ -84,16 +55,10 @@ impl SessionAuthority {
         if form.get("Policy").is_some_and(|policy| policy.len() > MAX_POLICY_BYTES) {
             return Err(s3_error!(InvalidArgument, "Policy must have at most {MAX_POLICY_BYTES} bytes"));
         }
-        let expires_at_unix_seconds = get_unix_seconds() + duration_seconds;
-        let grant = form
-            .get("Policy")
-            .and_then(|policy| self.parse_policy(policy, expires_at_unix_seconds))
-            .ok_or_else(|| {
-                s3_error!(
-                    MalformedPolicy,
-                    "Policy must only allow [s3:GetObject] on key prefixes of this bucket, or deny it by object tags"
-                )
-            })?;
+        let key_prefixes = form.get("Policy").and_then(|policy| self.parse_policy(policy)).ok_or_else(|| {
+            s3_error!(MalformedPolicy, "Policy must only allow [s3:GetObject] on key prefixes of this bucket")
+        })?;
+        let grant = Grant { expires_at_unix_seconds: get_unix_seconds() + duration_seconds, key_prefixes };
         let token = BASE64_URL_SAFE_NO_PAD.encode(serde_json::to_vec(&grant).expect("a grant is valid JSON"));
         let access_key_id = self.derive_access_key_id(&token);
         let secret_key = self.derive_secret_key(&access_key_id);
@@ -113,7 +78,7 @@ impl SessionAuthority {
     }
 
     /// Checks a request whose signature has been verified against `access_key_id`.
-    pub fn authorize_read(&self, access_key_id: &str, token: &str, key: &str) -> S3Result<DenyConditions> {
+    pub fn authorize_read(&self, access_key_id: &str, token: &str, key: &str) -> S3Result<()> {
         let grant: Grant = (self.derive_access_key_id(token) == access_key_id)
             .then(|| serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(token).ok()?).ok())
             .flatten()
@@ -121,32 +86,19 @@ impl SessionAuthority {
         if grant.expires_at_unix_seconds <= get_unix_seconds() {
             return Err(s3_error!(ExpiredToken));
         }
-        let covers_key = |prefixes: &[String]| prefixes.iter().any(|prefix| key.starts_with(prefix));
-        if !covers_key(&grant.key_prefixes) {
+        if !grant.key_prefixes.iter().any(|prefix| key.starts_with(prefix)) {
             return Err(s3_error!(AccessDenied, "the session policy does not cover {key}"));
         }
-        let denials = grant.denials.into_iter().filter(|denial| covers_key(&denial.key_prefixes));
-        Ok(DenyConditions(denials.map(|denial| denial.condition).collect()))
+        Ok(())
     }
 
-    fn parse_policy(&self, policy: &str, expires_at_unix_seconds: u64) -> Option<Grant> {
+    fn parse_policy(&self, policy: &str) -> Option<Vec<String>> {
         let statements = serde_json::from_str::<Policy>(policy).ok()?.statement;
         let bucket_arn = format!("arn:aws:s3:::{}/", self.bucket);
         let parse_resource =
             |resource: &String| Some(resource.strip_prefix(&bucket_arn)?.strip_suffix('*')?.to_owned());
-        let mut grant = Grant { expires_at_unix_seconds, key_prefixes: Vec::new(), denials: Vec::new() };
-        for PolicyStatement { effect, action, resource, condition } in statements {
-            let key_prefixes: Vec<_> = resource.iter().map(parse_resource).collect::<Option<_>>()?;
-            match (effect.as_str(), condition) {
-                _ if action != ["s3:GetObject"] => return None,
-                ("Allow", None) => grant.key_prefixes.extend(key_prefixes),
-                ("Deny", Some(condition)) if condition.is_supported() => {
-                    grant.denials.push(Denial { key_prefixes, condition })
-                }
-                _ => return None,
-            }
-        }
-        Some(grant)
+        let is_supported = statements.iter().all(|entry| entry.effect == "Allow" && entry.action == ["s3:GetObject"]);
+        is_supported.then(|| statements.iter().flat_map(|entry| &entry.resource).map(parse_resource).collect())?
     }
 
     fn derive_access_key_id(&self, token: &str) -> String {

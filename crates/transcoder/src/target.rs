@@ -6,9 +6,9 @@ use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{
-    DeleteFile, FileId, FileInfo, FileReader, PositionDelete, View, get_root_uri, open_tagging_store, write_delete_file,
+    DeleteFile, FileId, FileInfo, FileReader, PositionDelete, View, get_root_uri, open_object_store, write_delete_file,
 };
-use waterline_protocol::ClusterConfig;
+use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::{Result, TableId};
 
 use crate::fold::LocationHints;
@@ -32,14 +32,14 @@ impl TargetStore {
         Self { store, manifests, files, root_uri, location_hints: None }
     }
 
-    pub fn open(config: &ClusterConfig, cache_bytes: u64) -> Result<Self> {
-        let store = open_tagging_store(config)?;
+    pub fn open(config: &ObjectStoreConfig, cache_bytes: u64) -> Result<Self> {
+        let store = open_object_store(config)?;
         let manifests = Arc::new(ManifestReader::new(store.clone()));
         Ok(Self {
             store,
             manifests,
-            files: FileReader::open_for_jobs(&config.object_store, cache_bytes)?,
-            root_uri: get_root_uri(&config.object_store),
+            files: FileReader::open_for_jobs(config, cache_bytes)?,
+            root_uri: get_root_uri(config),
             location_hints: None,
         })
     }

@@ -3,6 +3,7 @@
 import json
 
 import pyarrow.parquet
+import pytest
 
 from harness import Cluster, wait_until
 from harness.bucket import open_bucket
@@ -36,6 +37,10 @@ def read_later_amounts(cluster: Cluster, later_table: str) -> list[int]:
         return []
 
 
+@pytest.mark.xfail(
+    strict=True,
+    reason="security: A removed token's unexpired credentials read its tables' new files, given their random names.",
+)
 def test_later_row_of_formerly_granted_table(start_cluster):
     assert read_later_amounts(start_cluster([USER_SETTING], computes=1), "salaries") == []
 

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use waterline_columnar::manifest::format::RESTORES_PREFIX;
 use waterline_columnar::manifest::registry::{MemberNames, load_registry};
 use waterline_columnar::manifest::{Manifest, ManifestReader};
-use waterline_columnar::{get_root_uri, open_object_store, open_tagging_store};
+use waterline_columnar::{get_root_uri, open_object_store};
 use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_restore, restore_in_place};
 use waterline_protocol::config::{ObjectStoreConfig, parse_toml};
 use waterline_protocol::log::MIN_REDUNDANT_MEMBER_COUNT;
@@ -68,7 +68,7 @@ pub async fn restore_cluster(arguments: &RestoreArguments) -> Result<()> {
         stores.iter().try_for_each(|node| cluster.spawn_node(&node.name))?;
         cluster.wait_until_ready(&config, &stores, OBJECT_STORE_START_TIMEOUT).await?;
     }
-    let store = open_tagging_store(&config)?;
+    let store = open_object_store(&config.object_store)?;
     let manifest = prepare_bucket(arguments, &config, &store, &log_nodes).await?;
     check_restored_members(&config, &store, &manifest).await?;
     for node in log_nodes {

@@ -11,13 +11,12 @@ use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestCo
 use quick_cache::sync::Cache;
 use serde::Deserialize;
 use tokio::sync::Notify;
-use waterline_columnar::clock::get_unix_us;
 use waterline_columnar::{FileName, get_root_uri};
 use waterline_protocol::analytics::{CREDENTIAL_REUSE_SECONDS, CredentialVending};
 use waterline_protocol::{ClusterConfig, NodeContext};
 use waterline_types::{Result, error};
 
-use super::session_policy::{PolicyFormatter, RevocationBound};
+use super::session_policy::PolicyFormatter;
 use super::table::TableSource;
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
@@ -47,13 +46,6 @@ struct Session {
     session_token: String,
 }
 
-#[derive(Clone)]
-struct CachedSession {
-    session: Session,
-    requested_at: Instant,
-    max_creation_unix_us: u64,
-}
-
 /// The settings with which an engine reads the objects under `key_prefixes`.
 pub struct StorageScope {
     pub key_prefixes: Vec<String>,
@@ -63,8 +55,7 @@ pub struct StorageScope {
 pub struct CredentialVendor {
     config: Arc<ClusterConfig>,
     client: HttpClient,
-    /// By key prefixes and digest of the grants.
-    sessions: Cache<(Vec<String>, Option<u64>), CachedSession>,
+    sessions: Cache<Vec<String>, (Session, Instant)>,
     has_failed: Notify,
 }
 
@@ -81,11 +72,10 @@ impl CredentialVendor {
         if self.config.analytics.credential_vending == CredentialVending::None {
             return std::future::pending().await;
         }
-        let policy = self.create_policy_formatter(None).format_policy(&[PROBE_KEY_PREFIX.to_owned()]);
         loop {
             // One failure may only mean that this process was paused.
             let mut is_repeated = false;
-            while let Err(cause) = self.assume_role(&policy).await {
+            while let Err(cause) = self.assume_role(&[PROBE_KEY_PREFIX.to_owned()]).await {
                 context.status.lock().credential_problem = std::mem::replace(&mut is_repeated, true).then(|| {
                     format!(
                         "the catalog cannot issue credentials, so engines cannot read tables. Check \
@@ -101,8 +91,8 @@ impl CredentialVendor {
         }
     }
 
-    fn create_policy_formatter(&self, bound: Option<RevocationBound>) -> PolicyFormatter {
-        PolicyFormatter::new(&get_root_uri(&self.config.object_store), self.config.analytics.role_arn.as_deref(), bound)
+    fn create_policy_formatter(&self) -> PolicyFormatter {
+        PolicyFormatter::new(&get_root_uri(&self.config.object_store), self.config.analytics.role_arn.as_deref())
     }
 
     /// Returns at least one scope. The first covers the Iceberg metadata.
@@ -111,21 +101,15 @@ impl CredentialVendor {
         source: &TableSource,
         excluded_files: &[FileName],
         can_read_all_tables: bool,
-        bound: Option<RevocationBound>,
     ) -> Result<Vec<StorageScope>> {
-        let groups =
-            self.create_policy_formatter(bound).group_key_prefixes(source, excluded_files, can_read_all_tables);
+        let groups = self.create_policy_formatter().group_key_prefixes(source, excluded_files, can_read_all_tables);
         let scopes = stream::iter(groups).map(|key_prefixes| async move {
-            Ok(StorageScope { properties: self.get_storage_properties(&key_prefixes, bound).await?, key_prefixes })
+            Ok(StorageScope { properties: self.get_storage_properties(&key_prefixes).await?, key_prefixes })
         });
         scopes.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
     }
 
-    async fn get_storage_properties(
-        &self,
-        key_prefixes: &[String],
-        bound: Option<RevocationBound>,
-    ) -> Result<BTreeMap<&'static str, String>> {
+    async fn get_storage_properties(&self, key_prefixes: &Vec<String>) -> Result<BTreeMap<&'static str, String>> {
         let store = &self.config.object_store;
         let mut properties = BTreeMap::from([
             ("s3.endpoint", store.endpoint.clone()),
@@ -136,41 +120,24 @@ impl CredentialVendor {
         if self.config.analytics.credential_vending == CredentialVending::None {
             return Ok(properties);
         }
-        let session = self.get_session(key_prefixes, bound).await?;
+        self.sessions
+            .remove_if(key_prefixes, |(_, requested_at)| requested_at.elapsed().as_secs() >= CREDENTIAL_REUSE_SECONDS);
+        let create_session = async {
+            let requested_at = Instant::now();
+            let session = self.assume_role(key_prefixes).await;
+            session.map(|session| (session, requested_at)).map_err(|cause| {
+                self.has_failed.notify_one();
+                error!(ObjectStore, "object store failed while issuing credentials (STS AssumeRole): {cause:#}")
+            })
+        };
+        let (session, _) = self.sessions.get_or_insert_async(key_prefixes, create_session).await?;
         properties.insert("s3.access-key-id", session.access_key_id);
         properties.insert("s3.secret-access-key", session.secret_access_key);
         properties.insert("s3.session-token", session.session_token);
         Ok(properties)
     }
 
-    /// Returns a session whose bound is `bound` or later.
-    async fn get_session(&self, key_prefixes: &[String], bound: Option<RevocationBound>) -> Result<Session> {
-        let key = (key_prefixes.to_vec(), bound.map(|bound| bound.grants_digest));
-        let min_unix_us = bound.map_or(0, |bound| bound.max_creation_unix_us);
-        let create_session = async || {
-            // DuckDB uses one session for all positions of a table in a query, so each covers all existing objects.
-            let (requested_at, max_creation_unix_us) = (Instant::now(), min_unix_us.max(get_unix_us()));
-            let bound = bound.map(|bound| RevocationBound { max_creation_unix_us, ..bound });
-            let session = self.assume_role(&self.create_policy_formatter(bound).format_policy(key_prefixes)).await;
-            session.map(|session| CachedSession { session, requested_at, max_creation_unix_us }).map_err(|cause| {
-                self.has_failed.notify_one();
-                error!(ObjectStore, "object store failed while issuing credentials (STS AssumeRole): {cause:#}")
-            })
-        };
-        loop {
-            self.sessions.remove_if(&key, |cached| {
-                cached.requested_at.elapsed().as_secs() >= CREDENTIAL_REUSE_SECONDS
-                    || cached.max_creation_unix_us < min_unix_us
-            });
-            // A concurrent request may have created the session for an earlier bound.
-            let cached = self.sessions.get_or_insert_async(&key, create_session()).await?;
-            if cached.max_creation_unix_us >= min_unix_us {
-                return Ok(cached.session);
-            }
-        }
-    }
-
-    async fn assume_role(&self, policy: &str) -> anyhow::Result<Session> {
+    async fn assume_role(&self, key_prefixes: &[String]) -> anyhow::Result<Session> {
         let (store, analytics) = (&self.config.object_store, &self.config.analytics);
         let is_aws = store.endpoint.contains(".amazonaws.com");
         anyhow::ensure!(
@@ -182,7 +149,7 @@ impl CredentialVendor {
             .extend_pairs([("Action", "AssumeRole"), ("Version", "2011-06-15"), ("RoleSessionName", "waterline")])
             .extend_pairs(analytics.role_arn.iter().map(|arn| ("RoleArn", arn)))
             .append_pair("DurationSeconds", &duration_seconds.to_string())
-            .append_pair("Policy", policy)
+            .append_pair("Policy", &self.create_policy_formatter().format_policy(key_prefixes))
             .finish();
         let endpoint = analytics.sts_endpoint.as_ref().unwrap_or(&store.endpoint);
         let mut request = axum::http::Request::post(format!("{}/", endpoint.trim_end_matches('/')))

@@ -14,7 +14,6 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use uuid::Uuid;
-use waterline_columnar::clock::get_unix_us;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::format::DELTAS_PREFIX;
 use waterline_columnar::postgres_catalog::{add_sql_types, correct_visibility, may_predate_upgrade};
@@ -212,12 +211,7 @@ impl Publisher {
             self.write_object(&metadata_path, metadata.to_string().into_bytes()),
         )?;
         let metadata_location = format!("{}/{metadata_path}", self.root_uri);
-        // A writer's clock may be ahead of this node's.
-        let max_creation_unix_us = get_unix_us().max(source.get_max_file_id().get_creation_unix_us());
-        Ok(Expiring {
-            value: Arc::new(PublishedTable { metadata_location, metadata, max_creation_unix_us }),
-            expires_at,
-        })
+        Ok(Expiring { value: Arc::new(PublishedTable { metadata_location, metadata }), expires_at })
     }
 
     async fn write_manifest(&self, source: &TableSource, group: FileGroup<'_>) -> Result<Expiring<ManifestEntry>> {

@@ -13,14 +13,13 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use waterline_columnar::{FileName, get_root_uri};
-use waterline_protocol::analytics::{CredentialVending, DEFAULT_DATABASE, Principal, Tables, compute_grants_digest};
+use waterline_protocol::analytics::{CredentialVending, DEFAULT_DATABASE, Principal, Tables};
 use waterline_protocol::authorization::parse_authorization;
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
-use waterline_types::{ClusterVersion, Error, ErrorKind, Lsn, TableDescriptor, error};
+use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
 
 use super::names::{Position, Warehouse, WarehouseKind};
 use super::positions::{ReadKind, ResolvedPosition};
-use super::session_policy::RevocationBound;
 use super::table::TableSource;
 use super::{Catalog, ClientLibrary};
 
@@ -28,8 +27,6 @@ use super::{Catalog, ClientLibrary};
 const PARTIAL_SUFFIX: &str = "__partial";
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// The built-in object store of an earlier version refuses a session policy with a condition.
-const OBJECT_TAGS_VERSION: ClusterVersion = ClusterVersion(5);
 const ENDPOINTS: [&str; 6] = [
     "GET /v1/{prefix}/namespaces",
     "GET /v1/{prefix}/namespaces/{namespace}",
@@ -112,23 +109,15 @@ async fn normalize_path(mut request: Request) -> Request {
     request
 }
 
-/// Of the configuration that accepted the request's token.
-#[derive(Clone)]
-struct GrantsDigest(u64);
-
 async fn authenticate_request(State(catalog): CatalogState, mut request: Request, next: Next) -> Response {
     let started_at = Instant::now();
     let token = request.headers().get(header::AUTHORIZATION).and_then(|value| parse_authorization(value.as_bytes()));
-    let authentication = catalog.config.with_current(|config| {
-        Some((Principal::authenticate_token(config, &token?)?, GrantsDigest(compute_grants_digest(config))))
-    });
-    let Some((principal, grants_digest)) = authentication else {
+    let Some(principal) = token.and_then(|token| Principal::authenticate_token(&catalog.config, &token)) else {
         let message = "the analytics token is missing or wrong".to_owned();
         return RestError(StatusCode::UNAUTHORIZED, "NotAuthorizedException", message).into_response();
     };
     let client = ClientLibrary::from_headers(request.headers());
     request.extensions_mut().insert(principal);
-    request.extensions_mut().insert(grants_digest);
     request.extensions_mut().insert(client);
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let response = next.run(request).await;
@@ -393,7 +382,6 @@ async fn check_current_grants(
 
 async fn load_table(
     State(catalog): CatalogState,
-    Extension(GrantsDigest(grants_digest)): Extension<GrantsDigest>,
     Extension(principal): Extension<Principal>,
     Extension(client): Extension<ClientLibrary>,
     Path(path): Path<(String, String, String)>,
@@ -410,12 +398,10 @@ async fn load_table(
             break (namespace, source, excluded_files);
         }
     };
-    let published = catalog.publisher.publish_table(&source, namespace.position.manifest.number).await?;
-    let has_object_tags = catalog.positions.get_latest()?.control.version >= OBJECT_TAGS_VERSION;
-    let bound = has_object_tags
-        .then_some(RevocationBound { max_creation_unix_us: published.max_creation_unix_us, grants_digest });
-    let scopes =
-        catalog.credentials.get_scopes(&source, &excluded_files, principal.can_read_all_tables(), bound).await?;
+    let (published, scopes) = tokio::try_join!(
+        catalog.publisher.publish_table(&source, namespace.position.manifest.number),
+        catalog.credentials.get_scopes(&source, &excluded_files, principal.can_read_all_tables()),
+    )?;
     // The object store or the log may have taken seconds.
     namespace.check_freshness(&catalog)?;
     let root_uri = get_root_uri(&catalog.config.object_store);

@@ -3,48 +3,29 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
-use waterline_columnar::object_tags::{CREATION_TIME_TAG, GRANTS_DIGEST_TAG, format_grants_digest};
 use waterline_columnar::{FileName, ICEBERG_PREFIX, TABLES_PREFIX, get_table_prefix};
 
 use super::table::TableSource;
 
-/// The limit of AWS STS, which 25 to 45 partitions reach.
+/// The limit of AWS STS, which 30 to 50 partitions reach.
 const MAX_POLICY_BYTES: usize = 2048;
-
-/// A session is denied the objects that are created after `max_creation_unix_us` under another `grants_digest`.
-#[derive(Clone, Copy)]
-pub struct RevocationBound {
-    pub max_creation_unix_us: u64,
-    pub grants_digest: u64,
-}
 
 pub struct PolicyFormatter {
     root_arn: String,
     is_aws: bool,
-    bound: Option<RevocationBound>,
 }
 
 impl PolicyFormatter {
     /// `role_arn` tells the AWS partition, such as `aws-cn`. Other stores accept only `aws`, and only S3's actions.
-    pub fn new(root_uri: &str, role_arn: Option<&str>, bound: Option<RevocationBound>) -> Self {
+    pub fn new(root_uri: &str, role_arn: Option<&str>) -> Self {
         let partition = role_arn.and_then(|arn| arn.split(':').nth(1)).filter(|name| name.starts_with("aws"));
         let root_arn = root_uri.replacen("s3://", &format!("arn:{}:s3:::", partition.unwrap_or("aws")), 1);
-        Self { root_arn, is_aws: partition.is_some(), bound }
+        Self { root_arn, is_aws: partition.is_some() }
     }
 
     pub fn format_policy(&self, key_prefixes: &[String]) -> String {
         let resources: Vec<_> = key_prefixes.iter().map(|prefix| format!("{}/{prefix}*", self.root_arn)).collect();
         let mut statements = vec![json!({ "Effect": "Allow", "Action": ["s3:GetObject"], "Resource": resources })];
-        if let Some(RevocationBound { max_creation_unix_us, grants_digest }) = self.bound {
-            let condition = json!({
-                "NumericGreaterThan": { format!("s3:ExistingObjectTag/{CREATION_TIME_TAG}"): max_creation_unix_us.to_string() },
-                "StringNotEquals": { format!("s3:ExistingObjectTag/{GRANTS_DIGEST_TAG}"): format_grants_digest(grants_digest) },
-            });
-            let resources = [format!("{}/*", self.root_arn)];
-            statements.push(
-                json!({ "Effect": "Deny", "Action": ["s3:GetObject"], "Resource": resources, "Condition": condition }),
-            );
-        }
         if self.is_aws {
             // A session has only the permissions that its policy repeats, and a bucket with SSE-KMS needs this one.
             let condition = json!({ "StringLike": { "kms:ViaService": "s3.*" } });
@@ -113,8 +94,7 @@ mod tests {
 
     #[test]
     fn aws_policy_names_the_partition_and_allows_decryption() {
-        let format_policy =
-            |role_arn| PolicyFormatter::new("s3://bucket", role_arn, None).format_policy(&["a/".to_owned()]);
+        let format_policy = |role_arn| PolicyFormatter::new("s3://bucket", role_arn).format_policy(&["a/".to_owned()]);
         let policy = format_policy(Some("arn:aws-us-gov:iam::1:role/reader"));
         assert!(policy.contains("\"arn:aws-us-gov:s3:::bucket/a/*\"") && policy.contains("kms:Decrypt"));
         for policy in [None, Some("arn:minio:iam:::role/reader")].map(format_policy) {

@@ -42,8 +42,6 @@ pub struct TableSource {
 pub struct PublishedTable {
     pub metadata_location: String,
     pub metadata: Json,
-    /// No object of the table has a later [`CREATION_TIME_TAG`](waterline_columnar::object_tags::CREATION_TIME_TAG).
-    pub max_creation_unix_us: u64,
 }
 
 /// Holds the ids beside the files, so that finding an unchanged group reads no file's descriptor.
@@ -103,13 +101,6 @@ impl TableSource {
     pub(super) fn list_storage_ids(&self) -> Vec<TableId> {
         let partition_ids = self.partitions.iter().map(|(partition, _)| partition.id);
         [self.descriptor.id].into_iter().chain(partition_ids.filter(|&id| id != self.descriptor.id)).collect()
-    }
-
-    pub(super) fn get_max_file_id(&self) -> FileId {
-        let last_ids = self.partitions.iter().flat_map(|(_, files)| {
-            [files.get_data_files().keys().next_back(), files.get_delete_files().keys().next_back()]
-        });
-        last_ids.flatten().max().copied().unwrap_or_default()
     }
 
     pub(super) fn list_file_names(&self) -> Vec<FileName> {

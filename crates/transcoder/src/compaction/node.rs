@@ -52,7 +52,7 @@ pub fn run_compactor(context: NodeContext) -> anyhow::Result<()> {
     let memory_bytes = context.node.memory_budget.as_u64();
     let transport = Transport::new(&context.config)?;
     let log = LogClient::new(&context.config, &transport);
-    let target = TargetStore::open(&context.config, memory_bytes / 32)?;
+    let target = TargetStore::open(&context.config.object_store, memory_bytes / 32)?;
     target.manifests.bind_to_log(runtime.block_on(log.wait_for_identity(|problem| context.set_problem(problem))));
     let compactor = Arc::new(Compactor {
         target,

@@ -50,7 +50,7 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     let memory_share_bytes = (memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 8 * 5)) / MEMORY_SHARE_COUNT;
     let publisher = Arc::new(Publisher {
         context: context.clone(),
-        target: TargetStore::open(&context.config, memory_share_bytes)?
+        target: TargetStore::open(&context.config.object_store, memory_share_bytes)?
             .with_location_hints(LocationHints::new(&transport)),
         metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
         options: FoldOptions {
