@@ -1,4 +1,4 @@
-//! Recognizes the statements that only begin or end a transaction block, or change a setting. It is all the SQL that the gateway reads.
+//! Recognizes the statements that only begin or end a transaction block, change a setting, or deallocate. It is all the SQL that the gateway reads.
 
 use crate::dispatch::{IsolationLevel, TransactionModes};
 
@@ -12,6 +12,13 @@ pub enum Command {
     Set,
     /// Stands for the rest of the text.
     Other,
+}
+
+/// The operand of DEALLOCATE.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Deallocation {
+    All,
+    Named(Vec<u8>),
 }
 
 /// The text that is left.
@@ -135,10 +142,35 @@ pub fn iter_commands(text: &[u8]) -> impl Iterator<Item = Command> {
     })
 }
 
+/// Returns the operand if `text` is ASCII, and has one DEALLOCATE and no other statement.
+pub fn parse_deallocation(text: &[u8]) -> Option<Deallocation> {
+    let mut lexer = Lexer(text);
+    (lexer.accept_tokens(&["deallocate"]) && text.is_ascii()).then_some(())?;
+    lexer.accept_tokens(&["prepare"]);
+    let deallocation = match lexer.take_token()? {
+        word if word.eq_ignore_ascii_case(b"all") => Deallocation::All,
+        [b'"', name @ .., b'"'] => Deallocation::Named(name.to_vec()),
+        word @ [b'a'..=b'z' | b'A'..=b'Z' | b'_', ..] => Deallocation::Named(word.to_ascii_lowercase()),
+        _ => return None,
+    };
+    iter_commands(lexer.0).next().is_none().then_some(deallocation)
+}
+
 #[cfg(test)]
 mod tests {
     use super::Command::*;
     use super::*;
+
+    #[test]
+    fn only_a_lone_deallocate_has_an_operand() {
+        let parse_text = |text: &str| parse_deallocation(text.as_bytes());
+        assert_eq!(parse_text("deallocate PREPARE All; -- c"), Some(Deallocation::All));
+        assert_eq!(parse_text("DEALLOCATE _Pg3_0"), Some(Deallocation::Named(b"_pg3_0".to_vec())));
+        assert_eq!(parse_text("DEALLOCATE \"ALL\""), Some(Deallocation::Named(b"ALL".to_vec())));
+        for operand in ["", "a b", "a; SELECT", "1", "'a'", "\"a", "\"a\"\"b\"", "U&\"a\"", "é", "a /*"] {
+            assert_eq!(parse_text(&format!("DEALLOCATE {operand}")), None, "{operand}");
+        }
+    }
 
     #[test]
     fn only_whole_valid_statements_are_recognized() {

@@ -9,7 +9,7 @@
 //! 3. the client has repeated it, with the same arguments unless these cannot select the parameter, or
 //! 4. the client has rolled back its block, or has run DISCARD ALL.
 //!
-//! While the list has entries, the session runs only assignments, transaction statements and repetitions. Anything else ends it.
+//! While the list has entries, the session runs only assignments, DEALLOCATE, transaction statements and repetitions. Anything else ends it.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;

@@ -2,7 +2,7 @@
 //!
 //! PostgreSQL's BEGIN and SET wait for nothing, so clients send the statements that depend on them without reading the reply.
 //!
-//! **Invariant.** After a refused batch that starts a block, the session is in a failed block. No batch runs between a
+//! **Invariant.** After a refused batch that starts a block, the session is in a failed block. No batch runs on a backend between a
 //! refused one and the next pause of the input, whatever their text: a view or a trigger can change the role or a setting too.
 //! After that pause, a backend enforces the invariant of `waterline_ipc::refused_statements`.
 
@@ -90,7 +90,8 @@ impl PooledSession {
 
     /// Returns the rest of the reply.
     pub(super) async fn refuse_batch(&mut self, batch: &Batch, error: &ErrorResponse) -> Result<Bytes, End> {
-        if let Some(output) = self.try_answer_command(batch) {
+        if let Some(output) = self.try_answer_command(batch).or_else(|| self.try_answer_cleanup(batch)) {
+            self.refusal.iter_mut().for_each(|refusal| refusal.record_input(batch.input.len()));
             return Ok(output);
         }
         // A long Query is still arriving.

@@ -79,6 +79,11 @@ impl PortableState {
         self.deferred_begin.is_some_and(|begin| begin.is_aborted)
     }
 
+    /// Returns the status byte of ReadyForQuery. The session must have no transaction on a backend.
+    pub fn get_detached_status(&self) -> u8 {
+        self.deferred_begin.map_or(b'I', |begin| if begin.is_aborted { b'E' } else { b'T' })
+    }
+
     /// Returns whether an earlier batch of the transaction was admitted, and may have taken locks.
     pub fn has_admitted_transaction(&self) -> bool {
         self.has_backend_transaction() || self.block.is_some()

@@ -1,4 +1,4 @@
-//! Lets a client's message run only on a current catalog, unless it is a transaction statement.
+//! Lets a client's message run only on a current catalog, unless it is a transaction statement or DEALLOCATE.
 //!
 //! No error can be raised before PostgreSQL has read a message, and it has no hook before parse analysis. So a message that
 //! arrives without a lease is checked by the first hook that it reaches, before it has any effect or result. If it fails
@@ -72,8 +72,8 @@ pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
     if observe_new_input() {
         crate::session::pool::begin_unflushed_message();
     }
-    if is_unchecked() && utility_statement.as_ref().is_none_or(|node| node.type_ != pg_sys::NodeTag::T_TransactionStmt)
-    {
+    let exempt_types = [pg_sys::NodeTag::T_TransactionStmt, pg_sys::NodeTag::T_DeallocateStmt];
+    if is_unchecked() && utility_statement.as_ref().is_none_or(|node| !exempt_types.contains(&node.type_)) {
         if !get_state().freshness.has_lease() {
             WAITED_TIMESTAMP.set(pg_sys::GetCurrentStatementStartTimestamp());
             crate::session::pool::interrupts::check_statement_start(utility_statement);

@@ -137,6 +137,8 @@ pub unsafe fn check_statement_start(utility_statement: *const pg_sys::Node) {
     match utility_statement.as_ref().map(|utility| utility.type_) {
         // In PostgreSQL these wait for nothing, and clients send statements behind them that rely on their success.
         Some(NodeTag::T_TransactionStmt | NodeTag::T_DiscardStmt) => {}
+        // A client may report its error as that of the previous statement, which has committed.
+        Some(NodeTag::T_DeallocateStmt) => {}
         // The statement may change the timeout.
         Some(NodeTag::T_VariableSetStmt) => WAIT_DURATION_NS.set(Some(0)),
         _ => {

@@ -52,7 +52,7 @@ fn accept_parameter(name: String, nesting_level: i32) {
     STATEMENTS.borrow_mut().accept_statement(&Statement::from_source(Source::Parameter(name)), nesting_level);
 }
 
-/// Returns whether `utility_statement` only changes settings, and so may run under any.
+/// Returns whether `utility_statement` only changes settings or deallocates, and so may run under any.
 unsafe fn accept_setting_change(utility_statement: *const pg_sys::Node, nesting_level: i32) -> bool {
     use pg_sys::VariableSetKind::{VAR_RESET, VAR_SET_DEFAULT, VAR_SET_VALUE};
     match utility_statement.as_ref().map(|node| node.type_) {
@@ -67,6 +67,7 @@ unsafe fn accept_setting_change(utility_statement: *const pg_sys::Node, nesting_
                 STATEMENTS.borrow_mut().accept_all_statements(nesting_level);
             }
         }
+        Some(NodeTag::T_DeallocateStmt) => {}
         _ => return false,
     }
     true
