@@ -360,6 +360,7 @@ unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::T
     match event {
         XACT_EVENT_PRE_COMMIT if suspension::is_detaching() => {}
         XACT_EVENT_PRE_COMMIT => {
+            pool::late_interrupts::check_expired_timeouts();
             // PostgreSQL runs the ON COMMIT actions of temporary tables after this event, but they can fail or be
             // canceled. Clearing the flag leaves its own call nothing to do.
             let temporary_flag = pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32;

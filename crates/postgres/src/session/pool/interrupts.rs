@@ -14,7 +14,7 @@ use crate::pg::local::BackendLocal;
 use crate::transaction;
 
 /// In PostgreSQL's `TimeoutId`.
-const LOCK_TIMEOUT: c_int = 2;
+pub const LOCK_TIMEOUT: c_int = 2;
 pub const STATEMENT_TIMEOUT: c_int = 3;
 pub const IDLE_IN_TRANSACTION_TIMEOUT: c_int = 7;
 const TRANSACTION_TIMEOUT: c_int = 8;
@@ -28,7 +28,7 @@ unsafe extern "C" {
     pub fn enable_timeout_after(id: c_int, delay_ms: c_int);
     fn get_timeout_active(id: c_int) -> bool;
     fn get_timeout_finish_time(id: c_int) -> pg_sys::TimestampTz;
-    fn get_timeout_indicator(id: c_int, resets_indicator: bool) -> bool;
+    pub fn get_timeout_indicator(id: c_int, resets_indicator: bool) -> bool;
 }
 
 /// How long the next statement has waited, if it is the first of its batch or of a stream's new messages. This excludes the time
