@@ -36,6 +36,8 @@ CASES = {
     "bound call": (BIND_CALL, EXECUTE, [], SESSION_END),
     "bound call, retried": (BIND_CALL, EXECUTE, [REPEAT_CALL], AS_B),
     "bound query": (build_portal("SELECT 1"), EXECUTE, [], AS_A),
+    "EXECUTE of a query": (build_parse("early", "SELECT 1"), build_call("EXECUTE early"), [], AS_A),
+    "EXECUTE of a call": (build_parse("early", "SELECT enter_b()"), build_call("EXECUTE early"), [], SESSION_END),
     "bound in a block, COMMIT": (BEGIN + BIND_SET, EXECUTE, [COMMIT], SESSION_END),
     "bound in a block, ROLLBACK": (BEGIN + BIND_SET, EXECUTE, [ROLLBACK], AS_A),
     "savepoint, COMMIT": (SET_BEFORE_SAVEPOINT, b"", [COMMIT], SESSION_END),

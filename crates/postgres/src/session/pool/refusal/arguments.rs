@@ -1,8 +1,12 @@
 //! Reads the arguments of a refused statement, and compares them with those of a portal.
 
 use std::ffi::{CString, c_int, c_void};
+use std::panic::AssertUnwindSafe;
 
 use bytes::{Buf, Bytes};
+use pgrx::PgSqlErrorCode::{ERRCODE_DATA_EXCEPTION, ERRCODE_DATATYPE_MISMATCH, ERRCODE_PROTOCOL_VIOLATION};
+use pgrx::PgTryBuilder;
+use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, ParamExternData, ParamListInfo};
 use waterline_ipc::refused_statements::Arguments;
 
@@ -104,13 +108,28 @@ unsafe fn bind_values(message: &Bytes, list: ParamListInfo) -> Option<ParamListI
     Some(bound_list)
 }
 
+/// Like `bind_values`, but returns `None` for an invalid value. The client may also have declared other types for the same text.
+unsafe fn try_bind_values(message: &Bytes, list: ParamListInfo) -> Option<ParamListInfo> {
+    // `ERRCODE_TO_CATEGORY` in `utils/elog.h`.
+    const CLASS_MASK: isize = (1 << 12) - 1;
+    let is_invalid_value = |code| {
+        matches!(code, ERRCODE_PROTOCOL_VIOLATION | ERRCODE_DATATYPE_MISMATCH)
+            || code as isize & CLASS_MASK == ERRCODE_DATA_EXCEPTION as isize
+    };
+    let handle_error = |error| match &error {
+        CaughtError::PostgresError(report) if is_invalid_value(report.sql_error_code()) => None,
+        _ => error.rethrow(),
+    };
+    PgTryBuilder::new(AssertUnwindSafe(|| bind_values(message, list))).catch_others(handle_error).execute()
+}
+
 /// Returns whether `list` has the values of `arguments`. Both must belong to the same text.
 pub unsafe fn has_same_values(arguments: &Arguments, list: ParamListInfo) -> bool {
     match arguments {
         _ if get_parameters(list).is_empty() => true,
         Arguments::Unbound => true,
         Arguments::Message(message) => ffi::with_temporary_context(|| {
-            bind_values(message, list).is_some_and(|bound| serialize_arguments(bound) == serialize_arguments(list))
+            try_bind_values(message, list).is_some_and(|bound| serialize_arguments(bound) == serialize_arguments(list))
         }),
         Arguments::Serialized(_) => *arguments == serialize_arguments(list),
         Arguments::Unknown => false,

@@ -5,16 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use super::tokens::{Token, get_depth_change, scan_tokens, split_call, split_list};
+use waterline_ipc::refused_statements::Source;
+
+use super::dynamic_sql::{DYNAMIC_NAME, TRIGGER_ARGUMENT, list_templates};
+use super::find_prepared_text;
+use super::tokens::{Token, is_command_start, scan_tokens, split_call, split_list, split_statement};
 
 const SET_FUNCTION: &str = "set_config";
-/// In PL/pgSQL a command can follow these.
-const LEADING_WORDS: [&str; 5] = ["begin", "atomic", "then", "else", "loop"];
 const LOCAL_SCOPES: [&str; 3] = ["local", "transaction", "constraints"];
-/// Stands for a name that dynamic SQL computes.
-const DYNAMIC_NAME: &str = "waterline_dynamic_name";
-/// Stands for a value that dynamic SQL computes.
-const DYNAMIC_VALUE: &str = " $1 ";
+/// Outside the start of a command, EXECUTE only runs something after one of these, or after the options of EXPLAIN.
+const WORDS_BEFORE_EXECUTE: [&str; 8] = ["in", "for", "query", "as", "explain", "analyze", "analyse", "verbose"];
 /// Bounds the nesting of code in literals.
 const MAX_CODE_DEPTH: usize = 8;
 
@@ -22,7 +22,7 @@ const MAX_CODE_DEPTH: usize = 8;
 pub enum Change {
     #[default]
     None,
-    /// Only of parameters whose names are constants.
+    /// Only of parameters whose names do not depend on the statement's arguments.
     Named,
     /// The statement's arguments may select the parameter.
     Unnamed,
@@ -40,10 +40,19 @@ pub struct CodeSummary {
     pub words: BTreeSet<String>,
 }
 
-/// `text` is in the server's encoding.
+/// `text` is from the client, in the server's encoding.
 pub unsafe fn summarize_code(text: &[u8]) -> CodeSummary {
+    summarize_nested_code(text, 0)
+}
+
+pub unsafe fn summarize_function_body(text: &[u8]) -> CodeSummary {
+    summarize_nested_code(text, 1)
+}
+
+/// `depth` is 0 only for a client's text, which is never PL/pgSQL.
+unsafe fn summarize_nested_code(text: &[u8], depth: usize) -> CodeSummary {
     let mut summary = CodeSummary::default();
-    summary.change = summary.add_code(text, 0).unwrap_or(Change::Unnamed);
+    summary.change = summary.add_code(text, depth).unwrap_or(Change::Unnamed);
     // An UPDATE of this view calls `SET_FUNCTION`.
     let has_word = |word| summary.words.contains(word);
     if has_word("update") && (has_word("pg_settings") || summary.has_dynamic_name && has_word("setting")) {
@@ -68,7 +77,8 @@ impl CodeSummary {
     /// Returns the change that starts at `tokens[index]`, or `None` if it is unknown.
     unsafe fn get_change(&mut self, tokens: &[Token], index: usize, depth: usize) -> Option<Change> {
         let (before, after) = (&tokens[..index], &tokens[index + 1..]);
-        let is_command = before.last().is_none_or(|last| *last == Token::Symbol(b';') || last.is_word(&LEADING_WORDS));
+        let is_command = || is_command_start(before, after);
+        let next_word = after.first().and_then(Token::get_word);
         let word = match &tokens[index] {
             // A computed name could close the literal.
             Token::Literal(text) if text.contains(DYNAMIC_NAME) => return None,
@@ -76,7 +86,7 @@ impl CodeSummary {
         };
         match word {
             "set" if is_local_set(after) => Some(Change::None),
-            "set" | "reset" | "discard" if is_command => {
+            "set" | "reset" | "discard" if next_word.is_some() && is_command() => {
                 self.has_explicit_change = true;
                 let statement = split_statement(after);
                 let has_constant_name =
@@ -85,15 +95,22 @@ impl CodeSummary {
             }
             SET_FUNCTION => {
                 let arguments = split_call(&tokens[index..]).map(|(_, arguments, _)| arguments).unwrap_or_default();
-                if matches!(arguments[..], [_, _, [is_local]] if is_local.is_keyword("true")) {
+                if matches!(arguments[..], [_, _, is_local] if is_true_constant(is_local)) {
                     return Some(Change::None);
                 }
                 self.has_explicit_change = true;
-                matches!(arguments[..], [[Token::Literal(_)], _, _]).then_some(Change::Named)
+                matches!(arguments[..], [name, _, _] if matches!(get_operand(name), Some(Token::Literal(_))))
+                    .then_some(Change::Named)
             }
             // A library's initialization can assign parameters.
-            "load" if is_command && split_statement(after).len() == 1 => None,
-            "do" if is_command => match split_statement(after) {
+            "load" if is_command() => match split_statement(after) {
+                // This declares a variable.
+                [data_type] if data_type.get_word().is_some() && !is_dynamic_name(data_type) => Some(Change::None),
+                [_] => None,
+                _ => Some(Change::None),
+            },
+            // DO NOTHING is an action of MERGE.
+            "do" if next_word != Some("nothing") && is_command() => match split_statement(after) {
                 [Token::Literal(code)] => self.add_code(code.as_bytes(), depth + 1),
                 [Token::Literal(code), _, language] | [_, language, Token::Literal(code)] if is_plpgsql(language) => {
                     self.add_code(code.as_bytes(), depth + 1)
@@ -107,28 +124,56 @@ impl CodeSummary {
                 }
                 _ => Some(Change::None),
             },
-            "execute" if is_command || !is_inert_execute(before, after) => {
-                self.add_code(build_template(after)?.as_bytes(), depth + 1)
+            "execute" if !is_command() && is_inert_execute(before, after) => Some(Change::None),
+            "execute" if depth == 0 => match find_prepared_text(next_word?.as_bytes())? {
+                Source::Text(text) => self.add_code(&text, depth + 1),
+                _ => None,
+            },
+            "execute" => list_templates(tokens, after)?.iter().try_fold(Change::None, |change, template| {
+                let min_change = if template.contains(TRIGGER_ARGUMENT) { Change::Named } else { Change::None };
+                Some(self.add_code(template.as_bytes(), depth + 1)?.max(min_change).max(change))
+            }),
+            "ts_rewrite" if split_call(&tokens[index..]).is_some_and(|(_, arguments, _)| arguments.len() == 3) => {
+                Some(Change::None)
             }
             // These functions run a query or read relations that their arguments select. The last is the symbol of `SET_FUNCTION`.
             "ts_stat" | "ts_rewrite" | "set_config_by_name" => None,
-            _ if word.contains("_to_xml") && after.first() == Some(&Token::Symbol(b'(')) => None,
+            _ if is_xml_export_function(word) => None,
             _ if word.contains(DYNAMIC_NAME) => {
                 self.has_dynamic_name = true;
                 let is_call = after.first() == Some(&Token::Symbol(b'(')) && !is_insert_target(before);
-                (!is_command && !is_call).then_some(Change::None)
+                (!is_command() && !is_call).then_some(Change::None)
             }
             _ => Some(Change::None),
         }
     }
 }
 
-fn split_statement(tokens: &[Token]) -> &[Token] {
-    tokens.split(|token| *token == Token::Symbol(b';')).next().unwrap_or_default()
-}
-
 fn is_dynamic_name(token: &Token) -> bool {
     token.get_word().is_some_and(|word| word.contains(DYNAMIC_NAME))
+}
+
+fn is_xml_export_function(name: &str) -> bool {
+    matches!(
+        name.split_once("_to_xml"),
+        Some(("query" | "cursor" | "table" | "schema" | "database", "" | "schema" | "_and_xmlschema"))
+    )
+}
+
+/// Returns the only token of `argument`, without a cast that keeps its value.
+fn get_operand(argument: &[Token]) -> Option<&Token> {
+    match argument {
+        [operand] => Some(operand),
+        [operand, Token::Cast, target] if target.is_word(&["text", "varchar", "bool", "boolean"]) => Some(operand),
+        _ => None,
+    }
+}
+
+fn is_true_constant(argument: &[Token]) -> bool {
+    get_operand(argument).is_some_and(|operand| match operand {
+        Token::Literal(text) => ["true", "t", "on", "yes", "1"].contains(&text.to_ascii_lowercase().as_str()),
+        _ => operand.is_keyword("true"),
+    })
 }
 
 fn is_plpgsql(language: &Token) -> bool {
@@ -151,68 +196,12 @@ fn is_inert_execute(before: &[Token], after: &[Token]) -> bool {
         [] | [Token::Symbol(b',' | b'=' | b')' | b';'), ..] => true,
         [next, ..] if next.is_keyword("on") || next.is_keyword("from") => true,
         [next, _, Token::Symbol(b'(' | b'.'), ..] if next.is_word(&["function", "procedure"]) => true,
-        _ => before.last() == Some(&Token::Symbol(b'.')),
+        _ => !before.last().is_some_and(|last| last.is_word(&WORDS_BEFORE_EXECUTE) || *last == Token::Symbol(b')')),
     }
 }
 
 fn is_insert_target(before: &[Token]) -> bool {
     matches!(before, [.., into] | [.., into, _, Token::Symbol(b'.')] if into.is_keyword("into"))
-}
-
-/// `after` follows the EXECUTE of PL/pgSQL. Returns the text that it runs, with placeholders, if it consists of constants and of
-/// quoted names and values.
-fn build_template(after: &[Token]) -> Option<String> {
-    let (statement, mut depth) = (split_statement(after), 0);
-    let is_end = |token: &Token| {
-        depth += get_depth_change(token);
-        depth == 0 && token.is_word(&["into", "using", "loop"])
-    };
-    let expression = statement.split(is_end).next()?;
-    let build_part = |part: &[Token]| match (part, split_call(part)) {
-        ([Token::Literal(text)], _) => Some(text.clone()),
-        (_, Some(("format", arguments, []))) => expand_format(&arguments),
-        _ => get_placeholder(part).map(str::to_owned),
-    };
-    split_list(expression, Token::Concatenation).into_iter().map(build_part).collect()
-}
-
-/// Returns the placeholder for `expression`, if its result is a single name or value.
-fn get_placeholder(expression: &[Token]) -> Option<&'static str> {
-    match (expression, split_call(expression)) {
-        ([variable], _) if variable.is_word(&["tg_table_name", "tg_table_schema", "tg_relname"]) => Some(DYNAMIC_NAME),
-        ([_, Token::Cast, target], _) if target.is_word(&["regclass"]) => Some(DYNAMIC_NAME),
-        (_, Some(("quote_ident", _, []))) => Some(DYNAMIC_NAME),
-        (_, Some(("quote_literal" | "quote_nullable", _, []))) => Some(DYNAMIC_VALUE),
-        _ => None,
-    }
-}
-
-/// `arguments` are those of a call of `format`.
-fn expand_format(arguments: &[&[Token]]) -> Option<String> {
-    let [Token::Literal(format)] = arguments.first()? else { return None };
-    let (mut template, mut rest, mut argument_index) = (String::new(), format.as_str(), 0);
-    while let Some((text, specifier)) = rest.split_once('%') {
-        template.push_str(text);
-        if let Some(after) = specifier.strip_prefix('%') {
-            template.push('%');
-            rest = after;
-            continue;
-        }
-        let (position, after) = specifier.split_at(specifier.bytes().take_while(u8::is_ascii_digit).count());
-        (argument_index, rest) = if position.is_empty() {
-            (argument_index + 1, after)
-        } else {
-            (position.parse().ok()?, after.strip_prefix('$')?)
-        };
-        template.push_str(match rest.bytes().next()? {
-            b'I' => DYNAMIC_NAME,
-            b'L' => DYNAMIC_VALUE,
-            b's' => get_placeholder(arguments.get(argument_index)?)?,
-            _ => return None,
-        });
-        rest = &rest[1..];
-    }
-    Some(template + rest)
 }
 
 /// Returns the parameters that `text` assigns for the session, in lower case, if it does nothing else. `get_argument` returns the
@@ -266,12 +255,7 @@ fn parse_parameter_name(tokens: &[Token]) -> Option<String> {
 fn parse_set_call(target: &[Token], get_argument: impl Fn(usize) -> Option<String>) -> Option<Option<String>> {
     let (SET_FUNCTION, arguments, alias) = split_call(target)? else { return None };
     (alias.is_empty() || matches!(alias, [keyword, _] if keyword.is_keyword("as"))).then_some(())?;
-    let get_operand = |index: usize| match arguments[index] {
-        [operand] => Some(operand),
-        [operand, Token::Cast, target] if target.is_word(&["text", "varchar", "bool", "boolean"]) => Some(operand),
-        _ => None,
-    };
-    let get_text = |index| match get_operand(index)? {
+    let get_text = |index: usize| match get_operand(arguments[index])? {
         Token::Literal(text) => Some(text.clone()),
         Token::Keyword(word) if word == "true" || word == "false" => Some(word.clone()),
         Token::Parameter(number) => get_argument(*number),
@@ -279,7 +263,7 @@ fn parse_set_call(target: &[Token], get_argument: impl Fn(usize) -> Option<Strin
     };
     // A keyword such as CURRENT_USER depends on the settings.
     let is_constant = |value: &Token| value.get_word().is_none() || value.is_keyword("null");
-    (arguments.len() == 3 && is_constant(get_operand(1)?)).then_some(())?;
+    (arguments.len() == 3 && is_constant(get_operand(arguments[1])?)).then_some(())?;
     // The last spelling of each is the binary format.
     match get_text(2)?.as_str() {
         "true" | "t" | "\x01" => Some(None),

@@ -8,6 +8,7 @@
 
 mod arguments;
 mod code;
+mod dynamic_sql;
 mod repetitions;
 mod setting_changes;
 mod skipped_messages;

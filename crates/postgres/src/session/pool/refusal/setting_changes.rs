@@ -8,7 +8,7 @@ use std::ffi::CStr;
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
-use super::code::{Change, CodeSummary, summarize_code};
+use super::code::{Change, CodeSummary, summarize_code, summarize_function_body};
 use super::tokens::decode_text;
 use crate::pg::ffi;
 use crate::transaction::catalog::{self, ATTRIBUTE_DEFAULT, CLASS, Catalog, FIRST_USER_OID, get_form};
@@ -20,6 +20,8 @@ const DDL_WORDS: [&str; 10] =
     ["create", "alter", "drop", "comment", "grant", "revoke", "import", "refresh", "reindex", "security"];
 /// A function in any other language counts as a change. One in C has its symbol as its source.
 const KNOWN_LANGUAGES: [&CStr; 4] = [c"internal", c"c", c"sql", c"plpgsql"];
+/// The symbols of the functions in C that assign a parameter, of `pg_trgm` and `isn`.
+const ASSIGNING_SYMBOLS: [&[u8]; 2] = [b"set_limit", b"accept_weak_input"];
 const FUNCTION: u32 = 1255;
 const TYPE: u32 = 1247;
 const CONSTRAINT: u32 = catalog::constraints::CONSTRAINT.to_u32();
@@ -80,11 +82,31 @@ struct CatalogSummary {
 /// `tree` is the text of a `pg_node_tree`. `pg_depend` omits its calls of built-in functions.
 fn get_tree_change(tree: &str) -> Change {
     let call = format!(":funcid {} ", pg_sys::F_SET_CONFIG);
-    let has_constant_name =
-        |call: &str| call.split_once(":args (").is_some_and(|(_, rest)| rest.starts_with("{CONST "));
-    let changes =
-        tree.split(&call).skip(1).map(|call| if has_constant_name(call) { Change::Named } else { Change::Unnamed });
-    changes.max().unwrap_or_default()
+    let get_call_change = |call: &str| match split_nodes(call.split_once(":args (").map_or("", |(_, list)| list))[..] {
+        [_, _, is_local] if is_local.starts_with("{CONST ") && is_local.contains(":constvalue 1 [ 1 ") => Change::None,
+        [name, ..] if name.starts_with("{CONST ") => Change::Named,
+        _ => Change::Unnamed,
+    };
+    tree.match_indices(&call).map(|(index, _)| get_call_change(&tree[index..])).max().unwrap_or_default()
+}
+
+/// Returns the nodes of a list in a `pg_node_tree`. `list` follows its opening parenthesis, and may continue beyond its end.
+fn split_nodes(list: &str) -> Vec<&str> {
+    let (mut nodes, mut depth, mut start_index, mut bytes) = (Vec::new(), 0, 0, list.bytes().enumerate());
+    while let Some((index, byte)) = bytes.next() {
+        match (byte, depth) {
+            (b'\\', _) => _ = bytes.next(),
+            (b')', 0) => break,
+            (b'{', 0) => (depth, start_index) = (1, index),
+            (b'{', _) => depth += 1,
+            (b'}', _) => {
+                depth -= 1;
+                nodes.extend((depth == 0).then(|| &list[start_index..=index]));
+            }
+            _ => {}
+        }
+    }
+    nodes
 }
 
 unsafe fn read_catalog_summary(min_change: Change) -> CatalogSummary {
@@ -99,7 +121,9 @@ unsafe fn read_catalog_summary(min_change: Change) -> CatalogSummary {
             let oid = catalog.get_object_oid(row).into();
             if Oid::from(catalog.oid) == pg_sys::ProcedureRelationId {
                 let language = pg_sys::get_language_name(get_form::<pg_sys::FormData_pg_proc>(row).prolang, false);
-                let source = summarize_code(get_text(pg_sys::Anum_pg_proc_prosrc as usize - 1).unwrap_or_default());
+                let body = get_text(pg_sys::Anum_pg_proc_prosrc as usize - 1).unwrap_or_default();
+                let source = summarize_function_body(body);
+                has_change |= min_change == Change::Named && ASSIGNING_SYMBOLS.contains(&body);
                 has_change |= !KNOWN_LANGUAGES.contains(&CStr::from_ptr(language)) || source.change >= min_change;
                 sources.extend((!has_change).then_some((oid, source)));
             }

@@ -15,9 +15,11 @@ use crate::pg::ffi;
 const IDENT: c_int = 258;
 const UIDENT: c_int = 259;
 const SCONST: c_int = 261;
+const USCONST: c_int = 262;
 const OPERATOR: c_int = 265;
 const PARAM: c_int = 267;
 const TYPECAST: c_int = 268;
+const COLON_EQUALS: c_int = 270;
 const NOT_EQUALS: c_int = 274;
 
 #[derive(PartialEq, Eq)]
@@ -30,6 +32,8 @@ pub enum Token {
     Symbol(u8),
     /// `::`
     Cast,
+    /// `:=`
+    Assignment,
     /// `||`
     Concatenation,
     Other,
@@ -75,7 +79,26 @@ pub unsafe fn catch_invalid_text<T>(process: impl FnOnce() -> Option<T>) -> Opti
     })
 }
 
-/// `text` is in the server's encoding. Returns `None` if it is invalid, or has a name with Unicode escapes, which only the parser decodes.
+/// Decodes the contents of `U&"..."` or `U&'...'`, which the scanner leaves to the parser. Returns `None` for an invalid escape or a
+/// surrogate.
+unsafe fn decode_unicode_escapes(text: *const c_char) -> Option<String> {
+    let (mut decoded, mut rest) = (Vec::new(), CStr::from_ptr(text).to_bytes());
+    while let Some(&byte) = rest.split_off_first() {
+        if byte != b'\\' || rest.first() == Some(&b'\\') {
+            decoded.push(byte);
+            rest = &rest[usize::from(byte == b'\\')..];
+            continue;
+        }
+        let digits = if rest.first() == Some(&b'+') { rest.split_off(..7)? } else { rest.split_off(..4)? };
+        let character = char::from_u32(u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?)?;
+        let mut buffer = [0; pg_sys::MAX_UNICODE_EQUIVALENT_STRING as usize + 1];
+        pg_sys::pg_unicode_to_server(character.into(), buffer.as_mut_ptr());
+        decoded.extend(CStr::from_bytes_until_nul(&buffer).ok()?.to_bytes());
+    }
+    Some(String::from_utf8_lossy(&decoded).into_owned())
+}
+
+/// `text` is in the server's encoding. Returns `None` if it is invalid, or has UESCAPE or a `U&` name that the parser truncates.
 pub unsafe fn scan_tokens(text: &[u8]) -> Option<Vec<Token>> {
     let text = CString::new(text).ok()?;
     catch_invalid_text(|| {
@@ -88,16 +111,47 @@ pub unsafe fn scan_tokens(text: &[u8]) -> Option<Vec<Token>> {
         loop {
             tokens.push(match pg_sys::core_yylex(&mut value, &mut location, scanner) {
                 0 => return Some(tokens),
-                UIDENT => return None,
+                UIDENT => Token::Name(
+                    decode_unicode_escapes(value.str_).filter(|name| name.len() < pg_sys::NAMEDATALEN as usize)?,
+                ),
+                USCONST => decode_unicode_escapes(value.str_).map_or(Token::Other, Token::Literal),
                 IDENT => Token::Name(decode_text(value.str_)),
                 SCONST => Token::Literal(decode_text(value.str_)),
                 OPERATOR if CStr::from_ptr(value.str_) == c"||" => Token::Concatenation,
                 PARAM => Token::Parameter(value.ival as usize),
                 TYPECAST => Token::Cast,
+                COLON_EQUALS => Token::Assignment,
+                code if code > NOT_EQUALS && CStr::from_ptr(value.keyword) == c"uescape" => return None,
                 code if code > NOT_EQUALS => Token::Keyword(decode_text(value.keyword)),
                 code => u8::try_from(code).map_or(Token::Other, Token::Symbol),
             });
         }
+    })
+}
+
+pub fn split_statement(tokens: &[Token]) -> &[Token] {
+    tokens.split(|token| *token == Token::Symbol(b';')).next().unwrap_or_default()
+}
+
+/// Returns whether the token between `before` and `after` starts a command of SQL or PL/pgSQL.
+pub fn is_command_start(before: &[Token], after: &[Token]) -> bool {
+    before.last().is_none_or(|last| {
+        *last == Token::Symbol(b';')
+            || last.is_word(&["begin", "atomic", "loop"])
+            || last.is_word(&["then", "else"]) && !is_in_case_expression(after)
+    })
+}
+
+/// Returns whether `after` has an END without its CASE. That of a PL/pgSQL statement would follow a semicolon.
+fn is_in_case_expression(after: &[Token]) -> bool {
+    let (mut depth, mut case_depth, mut is_label) = (0, 0, false);
+    after.iter().take_while(|token| **token != Token::Symbol(b';')).any(|token| {
+        depth += get_depth_change(token);
+        if depth == 0 && !is_label {
+            case_depth += i32::from(token.is_keyword("case")) - i32::from(token.is_keyword("end"));
+        }
+        is_label = *token == Token::Symbol(b'.') || token.is_keyword("as");
+        case_depth < 0
     })
 }
 
