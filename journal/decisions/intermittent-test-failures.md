@@ -39,4 +39,9 @@ The cause was not found; starvation is likely. The existing fault tests therefor
 ## Descriptors above 1023
 
 `test_pipeline_resumes_behind_hidden_setting.py` failed in a full run with "filedescriptor out of range in select()". Its pytest process had 1,572 open descriptors, mostly
-event descriptors and sockets of earlier tests; their owner was not identified. Every use of `select.select` is now `wait_for_readable`, which polls.
+event descriptors and sockets of earlier tests; in one run, only a test that reads through PyIceberg, Polars and ClickHouse in the pytest process left many (62). Every use of `select.select` is now `wait_for_readable`, which polls.
+
+## A healthy status during a partition
+
+`test_unlock_commits_ddl_under_lost_lock.py` failed once at a load average of 164. It and `test_unlock_hides_lost_advisory_lock.py` ran `status --wait` while a compute
+node was cut off, which passes only in the 4 to 7 s before that node reports the partition. They now wait until that report is the only problem.

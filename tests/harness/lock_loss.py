@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from harness.cluster import Cluster
 from harness.network import Network
+from harness.polling import wait_until
 
 
 @dataclass(frozen=True)
@@ -23,3 +24,17 @@ class LockLoss:
         yield
         if self.network:
             self.network.heal()
+
+    def restart_page_servers(self) -> None:
+        """Kills and restarts each in turn, and waits until the status reports no problem but a blocked link."""
+        expected_prefixes = (
+            ("compute-0: the compute node accepts no sessions: it cannot reach",) if self.network else ()
+        )
+        for node_name in self.cluster.get_node_names("pageserver"):
+            self.cluster.kill_node(node_name)
+            self.cluster.restart_node(node_name)
+            wait_until(
+                lambda: all(problem.startswith(expected_prefixes) for problem in self.cluster.get_status()["problems"]),
+                f"a healthy cluster after the restart of {node_name}",
+                60,
+            )

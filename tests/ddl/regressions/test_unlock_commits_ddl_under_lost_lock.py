@@ -17,10 +17,7 @@ def run_ddl_after_failover(lock_loss: LockLoss, statements: list[str]) -> list[s
     with open_sessions(cluster, 0, 1) as (holder, contender):
         holder.run_checked("SELECT pg_advisory_lock(0)")
         with lock_loss.prevent_recovery():
-            for node_name in cluster.get_node_names("pageserver"):
-                cluster.kill_node(node_name)
-                cluster.restart_node(node_name)
-                cluster.run_command("status", "--wait", 60)
+            lock_loss.restart_page_servers()
             assert contender.run("SELECT pg_try_advisory_lock(0)") == "t"
         contender.run_checked("CREATE FUNCTION get_version() RETURNS int LANGUAGE sql AS 'SELECT 2'")
         holder.run_checked("BEGIN")

@@ -14,11 +14,7 @@ def check_refunds_after_failover(lock_loss: LockLoss, ending: list[str]) -> None
         holder.execute(f"BEGIN; SELECT pg_advisory_lock({LOCK_KEY})")
         assert holder.execute("SELECT * FROM refunds").fetchall() == []
         with lock_loss.prevent_recovery():
-            for node_name in cluster.get_node_names("pageserver"):
-                cluster.kill_node(node_name)
-                cluster.restart_node(node_name)
-                cluster.run_command("status", "--wait", 60)
-
+            lock_loss.restart_page_servers()
             assert contender.execute(f"SELECT pg_try_advisory_lock({LOCK_KEY})").fetchall() == [(True,)]
         contender.execute("INSERT INTO refunds SELECT 100 WHERE NOT EXISTS (SELECT FROM refunds)")
         contender.execute(f"SELECT pg_advisory_unlock({LOCK_KEY})")
