@@ -6,4 +6,4 @@
 - **Fix:** Replay no longer waits. It skips the rows, and only the tables that the commit wrote are unreadable until it is tiered (`store/skipped_commits.rs`); its system tables are stored separately. Tiered layers are evicted for intents. While tiering is known to have stopped, the log refuses intents for which a shard has no replica with room. Refusing them always was rejected, because transactions above the disk budget work while tiering does.
 - **Cost:** If the outage is not known by the last intent, the commit is acknowledged, and its own tables fail with 58000 until a fold. `waterline status` names that. The log's estimate ignores compression.
 - **Tests:** `tests/pageserver/regressions/test_large_commit_in_outage_stops_reads.py`, and the model test in `crates/pageserver/tests/store`.
-- **Still open:** [large_commit_in_outage_is_unreadable](large_commit_in_outage_is_unreadable.md).
+- **Later:** those tables became readable, see [large_commit_in_outage_is_unreadable](large_commit_in_outage_is_unreadable.md).

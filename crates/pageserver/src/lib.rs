@@ -4,6 +4,7 @@ mod background;
 mod budget;
 mod cold;
 mod deferred_requests;
+mod intent_reader;
 mod key_prefetch;
 mod load;
 pub mod locks;

@@ -21,6 +21,7 @@ use waterline_types::{ErrorKind, Lsn, Result, ShardSet, error};
 use crate::background;
 use crate::budget::Budget;
 use crate::cold::ColdReader;
+use crate::intent_reader::IntentReader;
 use crate::load::monitor_load;
 use crate::locks::LockTable;
 use crate::peers::Peers;
@@ -215,7 +216,9 @@ impl Node {
         *server.saved_store.lock() = saved_store.map(Arc::new);
         let control = waterline_types::ControlState::clone(&manifest.control);
         self.peers.follow_layout(&layout);
-        let replayer = Replayer::new(Arc::clone(&server), self.context.process.clone(), control, &layout);
+        let intent_reader = IntentReader::new(Arc::clone(&self.log));
+        let replayer =
+            Replayer::new(Arc::clone(&server), intent_reader, self.context.process.clone(), control, &layout);
         Ok((Arc::clone(self.server.get_or_init(|| server)), replayer))
     }
 
@@ -307,9 +310,7 @@ impl Node {
         heartbeat.applied_lsn = server.get_complete_lsn();
         if let Some(lsn) = server.store.get_view().get_skipped_lsn() {
             self.context.status.lock().problem.get_or_insert_with(|| {
-                format!(
-                    "the tables of the transaction at LSN {lsn} are unreadable until it is tiered. Raise disk_budget"
-                )
+                format!("the transaction at LSN {lsn} is read from the log until it is tiered. Raise disk_budget")
             });
         }
         (heartbeat.blocking_sessions, heartbeat.has_escalated_locks) =

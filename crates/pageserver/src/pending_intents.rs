@@ -1,28 +1,25 @@
 //! The intents of an undecided transaction, in layer files that its commit links.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::task::block_in_place;
 use waterline_types::assembler::IntentStorage;
 use waterline_types::{Lsn, Result, ShardSet, TableId, WriteBatch};
 
+use crate::intent_reader::IntentReader;
 use crate::server::Server;
-use crate::store::{Entry, SplitWriter, Store};
+use crate::store::{Entry, IntentIndex, SplitWriter, Store};
 
 /// The writes to some tables, which are stored or skipped together.
 #[derive(Default)]
 struct TableGroup {
-    tables: BTreeSet<TableId>,
+    index: IntentIndex,
     /// `None` before the first write. A write error matters only if the transaction commits, so it is kept until then.
     writer: Option<Result<SplitWriter>>,
 }
 
 impl TableGroup {
     fn push_entry(&mut self, store: &Store, table: TableId, entry: Entry<'_>) {
-        if self.tables.last() != Some(&table) {
-            self.tables.insert(table);
-        }
         if let Ok(writer) = self.writer.get_or_insert_with(|| store.create_split_writer())
             && let Err(error) = writer.push_entry(table, entry)
         {
@@ -40,12 +37,17 @@ pub struct PendingIntents {
 }
 
 impl IntentStorage for PendingIntents {
-    fn append_writes(&mut self, writes: &WriteBatch) -> Result<()> {
+    fn append_writes(&mut self, lsn: Lsn, writes: &WriteBatch) -> Result<()> {
         block_in_place(|| {
-            for write in writes.iter().filter(|write| self.shards.contains(write.shard)) {
-                let entry = Entry { key: write.key, lsn: Lsn::ZERO, row: write.row };
-                let group = &mut self.groups[usize::from(write.table >= TableId::FIRST_USER)];
-                group.push_entry(&self.server.store, write.table, entry);
+            for (group, is_user_group) in self.groups.iter_mut().zip([false, true]) {
+                let group_writes = writes.iter().filter(|write| {
+                    (write.table >= TableId::FIRST_USER) == is_user_group && self.shards.contains(write.shard)
+                });
+                group.index.add_intent(lsn, group_writes.clone());
+                for write in group_writes {
+                    let entry = Entry { key: write.key, lsn: Lsn::ZERO, row: write.row };
+                    group.push_entry(&self.server.store, write.table, entry);
+                }
             }
         });
         Ok(())
@@ -62,12 +64,12 @@ impl PendingIntents {
     }
 
     /// Makes the writes in `shards` visible at `lsn`, or skips those that did not fit on the disk.
-    pub fn apply_commit(self, lsn: Lsn, shards: ShardSet) {
+    pub fn apply_commit(self, lsn: Lsn, shards: ShardSet, intent_reader: &Arc<IntentReader>) {
         let store = &self.server.store;
-        for TableGroup { tables, writer } in self.groups {
+        for TableGroup { index, writer } in self.groups {
             if let Some(Err(error)) = writer.map(|writer| store.commit_intents(writer?, lsn, shards)) {
-                tracing::warn!(%lsn, %error, ?tables, "cannot store a large transaction; its tables wait until it is tiered");
-                store.skip_commit(lsn, tables);
+                tracing::warn!(%lsn, %error, "cannot store a large transaction; it is read from the log until it is tiered");
+                store.skip_commit(lsn, shards, index, intent_reader.create_fetcher(shards));
             }
         }
     }

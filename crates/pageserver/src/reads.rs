@@ -327,7 +327,6 @@ impl Server {
         let accepts_all_rows = tiered_lsn.is_some() && request.base_lsn.is_none_or(|base_lsn| base_lsn == Lsn::ZERO);
         let lsn = if accepts_all_rows { view.get_equivalent_lsn(table, &shards, lsn) } else { lsn };
         view.check_readable(lsn, horizon)?;
-        view.check_table_complete(table, lsn)?;
         let is_resident = tiered_lsn.is_some() && view.get_resident_lsn(table, &shards).is_some_and(|min| min <= lsn);
         let base_lsn = request.base_lsn.unwrap_or(if is_resident { Lsn::ZERO } else { horizon });
         if request.range.is_empty() {

@@ -13,6 +13,7 @@ use waterline_types::control::Layout;
 use waterline_types::record::{CatalogChange, LeaseHolder};
 use waterline_types::{Commit, ControlState, Lsn, ProcessId, Record, ShardId, ShardSet, WriteBatch};
 
+use crate::intent_reader::IntentReader;
 use crate::pending_intents::PendingIntents;
 use crate::server::{Locks, Server};
 use crate::store::ReplayPosition;
@@ -23,6 +24,7 @@ const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Replayer {
     server: Arc<Server>,
+    intent_reader: Arc<IntentReader>,
     process: ProcessId,
     pub control: ControlState,
     /// Layouts before this position are outdated and are ignored.
@@ -45,7 +47,13 @@ pub fn get_assigned_shards(layout: &Layout, process: &ProcessId) -> ShardSet {
 impl Replayer {
     /// `control` is the state at the manifest's watermark, and `layout` the newest known. The first batch must start
     /// at the manifest's restart position.
-    pub fn new(server: Arc<Server>, process: ProcessId, control: ControlState, layout: &Layout) -> Self {
+    pub fn new(
+        server: Arc<Server>,
+        intent_reader: Arc<IntentReader>,
+        process: ProcessId,
+        control: ControlState,
+        layout: &Layout,
+    ) -> Self {
         let layout = if layout.lsn > control.layout.lsn { layout } else { &control.layout };
         let shards = get_assigned_shards(layout, &process);
         server.store.set_replay_position(ReplayPosition::from_control(&control, control.lsn));
@@ -58,6 +66,7 @@ impl Replayer {
         });
         let replayer = Self {
             server,
+            intent_reader,
             process,
             initial_layout_lsn: layout.lsn,
             assembler: CommitAssembler::from_control(&control),
@@ -168,7 +177,7 @@ impl Replayer {
         self.server.store.set_intent_bytes(self.assembler.iter_pending().map(PendingIntents::get_byte_count).sum());
         match result.map(|assembled| assembled?.intents) {
             Ok(None) => {}
-            Ok(Some(pending)) => pending.apply_commit(lsn, self.replayed_shards),
+            Ok(Some(pending)) => pending.apply_commit(lsn, self.replayed_shards, &self.intent_reader),
             Err(error) => {
                 tracing::warn!(%lsn, %error, "cannot assemble a large transaction; replay waits until it is tiered");
                 while self.server.cold.get_watermark() < lsn {

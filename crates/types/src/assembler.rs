@@ -9,7 +9,8 @@ use crate::{Commit, ControlState, Intent, Lsn, Record, Result, TransactionId, Wr
 
 /// Holds the writes of one undecided transaction. Dropping it discards them.
 pub trait IntentStorage {
-    fn append_writes(&mut self, writes: &WriteBatch) -> Result<()>;
+    /// `lsn` is the position of the intent record.
+    fn append_writes(&mut self, lsn: Lsn, writes: &WriteBatch) -> Result<()>;
 }
 
 pub struct AssembledCommit<'a, S> {
@@ -90,7 +91,7 @@ impl<S: IntentStorage> CommitAssembler<S> {
             self.pending.insert(intent.transaction, (create_storage()?, 0));
         }
         if let Some((storage, stored_count)) = self.pending.get_mut(&intent.transaction) {
-            storage.append_writes(&intent.writes)?;
+            storage.append_writes(lsn, &intent.writes)?;
             *stored_count += 1;
         }
         Ok(())

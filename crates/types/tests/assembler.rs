@@ -14,7 +14,7 @@ use waterline_types::{
 struct MemoryStorage(Vec<WriteBatch>);
 
 impl IntentStorage for MemoryStorage {
-    fn append_writes(&mut self, writes: &WriteBatch) -> Result<()> {
+    fn append_writes(&mut self, _: Lsn, writes: &WriteBatch) -> Result<()> {
         self.0.push(writes.clone());
         Ok(())
     }

@@ -18,6 +18,7 @@ mod layer;
 mod layer_index;
 mod layer_map;
 mod layer_writer;
+mod log_layer;
 mod maintenance;
 mod memory_scan;
 mod memory_table;
@@ -50,6 +51,8 @@ pub use self::eviction::StoreUsage;
 pub use self::filter::KeyHash;
 use self::layer_map::LayerMap;
 pub use self::layer_writer::LayerWriter;
+pub use self::log_layer::{IntentFetcher, IntentIndex};
+use self::log_layer::{IntentPageCache, create_intent_page_cache};
 pub use self::maintenance::HistoryLimit;
 use self::memory_table::MemoryTable;
 pub use self::page::Entry;
@@ -127,6 +130,8 @@ pub struct Store {
     checkpoint: Mutex<CheckpointState>,
     /// The files of undecided transactions.
     intent_bytes: AtomicU64,
+    /// For skipped commits. It has an eighth of the size of the layer files' page cache.
+    intent_page_cache: Arc<IntentPageCache>,
 }
 
 impl Store {
@@ -134,6 +139,7 @@ impl Store {
         let active = MemoryTable::new(options.memory_table_bytes as usize, ReplayPosition::default(), Lsn::ZERO);
         let view = RwLock::new(Arc::new(View::new(active)));
         Self {
+            intent_page_cache: Arc::new(create_intent_page_cache(options.page_cache_bytes / 8)),
             options,
             disk,
             view,
@@ -253,7 +259,8 @@ impl Store {
             for shard in shards.iter() {
                 view.horizons[shard.to_index()] = Lsn::MAX;
                 let resident_layers = view.resident_tables.values_mut().map(|table| &mut table.layer);
-                view.layers.iter_mut().chain(resident_layers).for_each(|layer| layer.visibility.shards.remove(shard));
+                let layers = view.layers.iter_mut().chain(&mut view.skipped_commits).chain(resident_layers);
+                layers.for_each(|layer| layer.visibility.shards.remove(shard));
             }
         });
     }

@@ -65,6 +65,10 @@ impl Page {
         self.bytes.len() + self.entry_offsets.capacity() * size_of::<u32>() + 2 * size_of::<Self>()
     }
 
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_offsets.len()
+    }
+
     #[inline]
     pub fn get_entry(&self, index: usize) -> Entry<'_> {
         self.decode_entry(self.entry_offsets[index])

@@ -11,7 +11,7 @@ struct IntentWriter {
 }
 
 impl IntentStorage for IntentWriter {
-    fn append_writes(&mut self, writes: &WriteBatch) -> Result<()> {
+    fn append_writes(&mut self, _: Lsn, writes: &WriteBatch) -> Result<()> {
         self.writer.push_intent(writes, &self.shards)
     }
 }

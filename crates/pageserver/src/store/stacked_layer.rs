@@ -10,6 +10,7 @@ use waterline_types::{Direction, Lsn, Result, ShardSet, TableId};
 use super::cursor::{Cursor, ScanBounds, merge_cursors};
 use super::filter::KeyHash;
 use super::layer::Layer;
+use super::log_layer::LogLayer;
 use super::memory_table::MemoryTable;
 use super::page::Entry;
 use super::{KeyRead, Probe};
@@ -18,6 +19,8 @@ use super::{KeyRead, Probe};
 pub enum Source {
     Memory(Arc<MemoryTable>),
     File(Arc<Layer>),
+    /// A skipped commit, which is never in the stack.
+    Log(Arc<LogLayer>),
 }
 
 /// Selects the versions of `shards` in (`evicted_lsn`, `max_lsn`]. The source may hold others.
@@ -47,7 +50,7 @@ impl StackedLayer {
 
     pub fn get_file(&self) -> Option<&Arc<Layer>> {
         match &self.source {
-            Source::Memory(_) => None,
+            Source::Memory(_) | Source::Log(_) => None,
             Source::File(layer) => Some(layer),
         }
     }
@@ -60,6 +63,7 @@ impl StackedLayer {
         self.visibility.max_lsn.min(match &self.source {
             Source::Memory(table) => table.contents.read().max_lsn,
             Source::File(layer) => layer.descriptor.max_lsn,
+            Source::Log(layer) => layer.commit_lsn,
         })
     }
 
@@ -67,6 +71,7 @@ impl StackedLayer {
         match &self.source {
             Source::Memory(table) => table.purge_request_lsn,
             Source::File(layer) => layer.descriptor.purge_request_lsn,
+            Source::Log(layer) => layer.commit_lsn,
         }
     }
 
@@ -78,6 +83,7 @@ impl StackedLayer {
         match &self.source {
             Source::Memory(table) => table.contents.read().get_memory_bytes() as u64,
             Source::File(layer) => layer.memory_bytes as u64,
+            Source::Log(_) => 0,
         }
     }
 
@@ -85,6 +91,7 @@ impl StackedLayer {
         match &self.source {
             Source::Memory(table) => table.contents.read().list_tables(),
             Source::File(layer) => layer.tables.keys().copied().collect(),
+            Source::Log(layer) => layer.list_tables(),
         }
     }
 
@@ -103,6 +110,7 @@ impl StackedLayer {
         let mut probe = match &self.source {
             Source::Memory(memory_table) => memory_table.probe_key(read, hash)?,
             Source::File(layer) => layer.probe_key(read, hash, self.visibility.max_lsn)?,
+            Source::Log(layer) => layer.probe_key(read)?,
         };
         probe.version.take_if(|version| version.lsn <= self.visibility.evicted_lsn);
         Ok(probe)
@@ -124,6 +132,7 @@ impl StackedLayer {
         let pages = match &self.source {
             Source::Memory(memory_table) => memory_table.scan_pages(&bounds)?,
             Source::File(layer) => layer.scan_pages(&bounds),
+            Source::Log(layer) => layer.scan_pages(&bounds),
         };
         pages.map_or(Ok(None), |pages| Cursor::open(pages, bounds))
     }
@@ -139,6 +148,7 @@ pub fn scan_layers<'a>(
         let [min_key, max_key] = match &layer.source {
             Source::Memory(_) => [&bounds.range.start[..], &bounds.range.end[..]],
             Source::File(file) => file.tables.get(&bounds.table)?.get_key_bounds(),
+            Source::Log(layer) => layer.get_key_bounds(bounds.table)?,
         };
         Some((if bounds.direction == Direction::Forward { min_key } else { max_key }, || layer.open_cursor(bounds)))
     };

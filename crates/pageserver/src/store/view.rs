@@ -12,7 +12,6 @@ use super::filter::KeyHash;
 use super::layer_map::LayerMap;
 use super::memory_table::MemoryTable;
 use super::page::Entry;
-use super::skipped_commits::SkippedCommit;
 use super::stacked_layer::{Source, StackedLayer, scan_layers};
 use super::{KeyRead, Probe, Version};
 
@@ -59,7 +58,7 @@ pub struct View {
     pub(super) attachment_lsns: Arc<BTreeMap<TableId, Lsn>>,
     pub(super) last_attachment_lsn: Lsn,
     /// Oldest first.
-    pub(super) skipped_commits: Vec<SkippedCommit>,
+    pub(super) skipped_commits: Vec<StackedLayer>,
     /// The highest LSN that was evicted.
     pub(super) evicted_lsn: Lsn,
     /// Versions that were replaced at or below this LSN may be missing, so reads below it are refused.
@@ -229,9 +228,19 @@ impl View {
             return self.read_row(&KeyRead { lsn: equivalent_lsn, ..*read });
         }
         self.check_readable(lsn, horizon)?;
-        self.check_table_complete(table, lsn)?;
         let hash = KeyHash::new(table, key);
-        let Probe { version, mut has_newer_version } = self.active.probe_key(read, hash)?;
+        let skipped = self.probe_skipped_commits(read, shard, hash)?;
+        let Probe { mut version, mut has_newer_version } = self.active.probe_key(read, hash)?;
+        has_newer_version |= skipped.has_newer_version;
+        if let Some(skipped_version) = skipped.version {
+            for (_, layer) in self.find_layers(table, key, shard) {
+                if version.is_none() {
+                    version = layer.probe_key(read, hash)?.version;
+                }
+            }
+            let newest = version.filter(|version| version.lsn > skipped_version.lsn).unwrap_or(skipped_version);
+            return Ok(if is_current(&newest) { newest.into() } else { Lookup::Cold { horizon, is_newest: false } });
+        }
         let needs_layers = version.is_none();
         if let Some(version) = version.filter(is_current) {
             return Ok(version.into());
@@ -279,7 +288,6 @@ impl View {
             return Err(error!(BelowHorizon, "base {} is below the eviction horizon {min_base_lsn}", bounds.base_lsn));
         }
         self.check_readable(bounds.lsn, min_base_lsn)?;
-        self.check_table_complete(bounds.table, bounds.lsn)?;
         self.scan_stack(bounds, false, visit)
     }
 
@@ -294,7 +302,8 @@ impl View {
         let indexes = self.layer_map.find_layers(bounds.table, &bounds.range.start, &bounds.range.end);
         let resident = self.resident_tables.get(&bounds.table).filter(|_| includes_resident_copy);
         let older_layers = indexes.map(|index| &self.layers[index]).chain(resident.map(|table| &table.layer));
-        scan_layers([&active].into_iter().chain(older_layers), bounds, visit)
+        let skipped_commits = self.get_skipped_commits(bounds.table)?;
+        scan_layers([&active].into_iter().chain(older_layers).chain(skipped_commits), bounds, visit)
     }
 }
 

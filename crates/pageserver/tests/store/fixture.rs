@@ -10,11 +10,12 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use waterline_pageserver::store::{
-    CopiedVersions, DiskAccess, Entry, HistoryLimit, KeyRead, Lineage, Lookup, ReplayPosition, ScanBounds, Store,
-    StoreOptions, TransferredRows,
+    CopiedVersions, DiskAccess, Entry, HistoryLimit, IntentIndex, KeyRead, Lineage, Lookup, ReplayPosition, ScanBounds,
+    Store, StoreOptions, TransferredRows,
 };
 use waterline_types::{
     Direction, KeyBuilder, KeyRange, Lsn, Replaced, RowVersion, ShardId, ShardSet, SortOrder, TableId, Write,
+    WriteBatch,
 };
 
 const TABLE_COUNT: u32 = 2;
@@ -142,19 +143,43 @@ impl Fixture {
         }
     }
 
-    /// Misses a commit to one table, which must be unreadable until that is tiered, while other work continues.
-    fn skip_commit(&mut self) {
-        let table = self.draw_key().0;
-        self.lsn = self.lsn.next();
-        for id in (0..KEY_COUNT).step_by(7) {
-            let row = self.random.random_ratio(1, 2).then_some(Bytes::from_static(b"skipped"));
-            self.versions.entry((table, build_key(id))).or_default().insert(self.lsn, row);
+    /// Commits intents that stay in a mock log, each with up to 20 writes.
+    fn commit_skipped_intents(&mut self) {
+        let mut rows = BTreeMap::new();
+        for _ in 0..self.random.random_range(1..150) {
+            let row = Bytes::from(self.random.random::<[u8; 8]>().to_vec());
+            rows.insert(self.draw_key(), self.random.random_ratio(2, 3).then_some(row));
         }
-        self.store.skip_commit(self.lsn, [table].into());
-        self.commit_writes(40, false);
-        self.store.evict_skipped_commits(self.watermark);
-        self.flush_and_evict();
-        assert!(self.store.get_view().read_row(&build_read(table, &build_key(7), self.lsn)).is_err());
+        let writes = rows.iter().map(|((table, key), row)| Write::new(*table, key, Replaced::Unknown, row.as_deref()));
+        let (mut index, mut intents) = (IntentIndex::default(), BTreeMap::new());
+        for chunk in Vec::from_iter(writes).chunks(20) {
+            self.lsn = self.lsn.next();
+            index.add_intent(self.lsn, chunk.iter().copied());
+            intents.insert(self.lsn, WriteBatch::from_iter(chunk.iter().copied()));
+        }
+        self.lsn = self.lsn.next();
+        self.store.skip_commit(self.lsn, ShardSet::ALL, index, Box::new(move |lsn| Ok(intents[&lsn].clone())));
+        for (key, row) in rows {
+            self.versions.entry(key).or_default().insert(self.lsn, row);
+        }
+    }
+
+    /// Skips commits, whose rows must be readable while other work continues.
+    fn skip_commit(&mut self) {
+        for _ in 0..self.random.random_range(1..4) {
+            self.commit_skipped_intents();
+            for _ in 0..3 {
+                (0..20).for_each(|_| self.check_point_read());
+                self.check_range_read();
+                self.check_row_scan();
+                match self.random.random_range(0..3) {
+                    0 => self.delete_adjacent_keys(),
+                    choice => self.commit_writes(40, choice == 1),
+                }
+                self.store.evict_skipped_commits(self.watermark);
+                self.flush_and_evict();
+            }
+        }
         self.watermark = self.lsn;
         self.save_checkpoint();
         if self.random.random_ratio(1, 3) {

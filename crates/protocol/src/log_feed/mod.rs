@@ -67,6 +67,13 @@ impl LogFeed {
         self
     }
 
+    /// For a reader of single records: the log node sends one reply for each request.
+    #[must_use]
+    pub fn without_prefetch(mut self) -> Self {
+        self.request.max_bytes = 1;
+        self
+    }
+
     /// Readers with consecutive indexes are spread evenly over the followers.
     #[must_use]
     pub fn with_reader_index(mut self, reader_index: usize) -> Self {

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use waterline_types::assembler::IntentStorage;
-use waterline_types::{Replaced, Result, TableId, Write, WriteBatch, error};
+use waterline_types::{Lsn, Replaced, Result, TableId, Write, WriteBatch, error};
 
 use super::plan::ENTRY_BYTES;
 
@@ -40,7 +40,7 @@ pub struct StagedIntents {
 }
 
 impl IntentStorage for StagedIntents {
-    fn append_writes(&mut self, batch: &WriteBatch) -> Result<()> {
+    fn append_writes(&mut self, _: Lsn, batch: &WriteBatch) -> Result<()> {
         let all_writes: Vec<Write> = batch.iter().collect();
         let mut remaining_writes = &all_writes[..];
         while !remaining_writes.is_empty() {
