@@ -15,6 +15,8 @@ use crate::row_locations::RowLocationCache;
 
 /// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
 const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// The same after a wait for memory, which can take 3 s in an outage.
+const RESTARTED_READ_TIMEOUT: Duration = Duration::from_secs(6);
 /// An existence check holds only a page of keys and one of LSNs, and usually finds them cached.
 const MAX_CONCURRENT_CHECK_COUNT: usize = 2048;
 /// Bounds the time for which an unreadable file delays a new manifest, and with it eviction.
@@ -94,18 +96,17 @@ impl ColdReader {
     pub async fn read_rows(
         &self,
         read: &ColdRead,
+        has_waited_for_memory: bool,
         reserve_memory: ReserveMemory<'_>,
     ) -> Result<Vec<Option<RowVersion>>> {
+        let timeout = if has_waited_for_memory { RESTARTED_READ_TIMEOUT } else { COLD_READ_TIMEOUT };
         let start = std::time::Instant::now();
         let get_counter = metrics::counter!("waterline_pageserver_cold_gets_total");
         let counted_read = GET_COUNTER.scope(get_counter, self.read_column_files(read, reserve_memory));
         let timed_read = async {
-            tokio::time::timeout(COLD_READ_TIMEOUT, counted_read).await.map_err(|_| {
+            tokio::time::timeout(timeout, counted_read).await.map_err(|_| {
                 metrics::counter!("waterline_pageserver_cold_read_timeouts_total").increment(1);
-                error!(
-                    ObjectStore,
-                    "the object store did not answer a read of table {} within {COLD_READ_TIMEOUT:?}", read.table
-                )
+                error!(ObjectStore, "the object store did not answer a read of table {} within {timeout:?}", read.table)
             })?
         };
         let rows = self.column_store.get_outage_limit().run_read(timed_read).await?;

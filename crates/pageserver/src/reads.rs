@@ -5,11 +5,13 @@ use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
 use waterline_protocol::change_batch::{Change, ChangeBatchBuilder};
 use waterline_protocol::page::{
     Changes, GetChanges, MAX_REPLY_ROW_BYTES, SERIALIZATION_MESSAGE, TraceVersions, ValidateReads,
@@ -28,6 +30,7 @@ const MAX_INLINE_ROW_BYTES: usize = 1024 * 1024;
 const MAX_INLINE_CHANGE_COUNT: u32 = 1024;
 /// The limit on requests that wait for the local disk, and separately on those that wait for the column files or memory.
 const MAX_PENDING_READ_COUNT: usize = 32 * 1024;
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 static SCAN_COUNTER: LazyLock<metrics::Counter> =
     LazyLock::new(|| metrics::counter!("waterline_pageserver_scans_total"));
@@ -121,11 +124,31 @@ impl Server {
         });
     }
 
-    /// Waits until `reply` has the memory that it lacked.
+    /// Waits until `reply` has the memory that it lacked. In an outage the holders of cold memory keep it until their own
+    /// timeouts, so their waiters fail instead of taking turns.
     async fn wait_for_reply_memory<R: Serialize>(&self, reply: &mut ReservedReply<R>) -> Result<()> {
-        let (_permit, is_cold) = (self.memory_wait_limit.acquire_permit("memory")?, reply.is_cold());
-        let wait = pin!(reply.wait_for_memory(&self.reply_budget).map(Ok));
-        if is_cold { self.cold.column_store.get_outage_limit().limit_wait(wait).await } else { wait.await }
+        let _permit = self.memory_wait_limit.acquire_permit("memory")?;
+        if !reply.is_cold() {
+            return reply.wait_for_memory(&self.reply_budget).map(Ok).await;
+        }
+        let start_time = *reply.cold_wait_start_time.get_or_insert_with(Instant::now);
+        let outage_limit = self.cold.column_store.get_outage_limit();
+        let wait_unless_in_outage = async {
+            let mut wait = pin!(reply.wait_for_memory(&self.reply_budget));
+            loop {
+                let has_memory = timeout(OUTAGE_POLL_INTERVAL, &mut wait).await.is_ok();
+                if outage_limit.has_waited_in_outage(start_time) {
+                    return Err(error!(
+                        ObjectStore,
+                        "the object store is unavailable, and other cold reads wait for it"
+                    ));
+                }
+                if has_memory {
+                    return Ok(());
+                }
+            }
+        };
+        outage_limit.limit_wait(pin!(wait_unless_in_outage)).await
     }
 
     /// Restarts `read` if it has failed for lack of memory.
@@ -253,7 +276,8 @@ impl Server {
             check_reply_size(key_count, byte_count)?;
             reply.try_reserve(&self.reply_budget, byte_count, byte_count)
         };
-        let cold_reads = reads.iter().map(|(read, _)| self.cold.read_rows(read, &reserve_memory));
+        let has_waited = reply.cold_wait_start_time.is_some();
+        let cold_reads = reads.iter().map(|(read, _)| self.cold.read_rows(read, has_waited, &reserve_memory));
         let results = futures::future::try_join_all(cold_reads).await?;
         for ((read, targets), rows) in reads.into_iter().zip(results) {
             self.usage.record_cold_reads(read.table, rows.iter().flatten().count());

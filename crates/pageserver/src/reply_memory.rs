@@ -52,11 +52,13 @@ pub struct ReservedReply<R> {
     responder: Responder<R>,
     reservation: Mutex<Reservation>,
     is_cold: bool,
+    /// When the reply first waited for the budget of cold reads.
+    pub cold_wait_start_time: Option<Instant>,
 }
 
 impl<R: Serialize> ReservedReply<R> {
     pub fn new(responder: Responder<R>) -> Self {
-        Self { responder, reservation: Mutex::default(), is_cold: false }
+        Self { responder, reservation: Mutex::default(), is_cold: false, cold_wait_start_time: None }
     }
 
     fn get_semaphore(&self, budget: &ReplyBudget) -> Arc<Semaphore> {
