@@ -55,7 +55,10 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     create_private_directory(&node.data_directory)?;
     // The system's directory may be in memory, where a file that a scan spills would exceed the budget.
     let _ = tempfile::env::override_temp_dir(&node.data_directory);
-    waterline_columnar::set_spill_limit(node.disk_budget.as_u64());
+    // Tiering's merges must not fail, since only they reduce the files that make scans spill.
+    if !matches!(node.role, Role::Compactor | Role::Transcoder | Role::Metadata) {
+        waterline_columnar::set_spill_limit(node.disk_budget.as_u64());
+    }
     // The log's writer takes the same lock, also in a restore.
     let _directory_lock = match node.role {
         Role::Log => None,
