@@ -6,5 +6,5 @@
 - **Fix:** the frame copies every 64 arrays into one, and reserves that in the memory pool. A frame that does not fit fails, and an offloaded statement then
   runs locally.
 - **Cost:** one more copy of each value. DataFusion still computes a partition with an unbounded end without yielding, so a cancellation waits for it.
-- **Ten times the input:** with 4 million rows and an unbounded end, the query server peaked at 317 MiB of 512, and the statement ran locally. With `RANGE 1999999 PRECEDING` it reached 479 MiB, and was stopped after eight minutes. A profile showed the division of the argument. Probably DataFusion evaluates it for the whole frame again with each batch, which is quadratic. Computing the argument below the window was not tried.
+- **Ten times the input:** with 4 million rows and an unbounded end, the query server peaked at 317 MiB of 512, and the statement ran locally. With `RANGE 1999999 PRECEDING` it reached 479 MiB, and was stopped after eight minutes. See [wide_frame_recomputes_arguments](wide_frame_recomputes_arguments.md).
 - **Tests:** `tests/analytics/regressions/test_moving_sum_exceeds_memory_budget.py`.

@@ -58,26 +58,40 @@ impl WindowCall {
     }
 }
 
-/// The operator concatenates its arguments and results with those that it still needs, and a concatenation of views
-/// keeps every buffer of both sides. So strings pass through it in types whose concatenation is a copy.
+/// For each batch, the operator evaluates the arguments of all rows that it still needs. So they are computed below it.
+///
+/// It also concatenates its arguments and results with those rows, and a concatenation of views keeps every buffer of both
+/// sides. So strings pass through it in types whose concatenation is a copy.
 fn build_window(input: LogicalPlan, mut windows: Vec<WindowCall>) -> Result<LogicalPlan> {
     let (mut arguments, mut results) = (Vec::new(), Vec::new());
     for WindowCall { column, call, .. } in &mut windows {
         let result_type = call.get_type(input.schema())?;
         let Expr::WindowFunction(function) = call else { unreachable!("{call} is not a window function") };
-        if !COPYING_FUNCTION_NAMES.contains(&function.fun.name()) {
-            continue;
+        let is_copying_function = COPYING_FUNCTION_NAMES.contains(&function.fun.name());
+        for (index, mut argument) in function.params.args.iter_mut().enumerate() {
+            let argument_type = argument.get_type(input.schema())?;
+            let copied_type = match argument_type {
+                DataType::Utf8View => Some(DataType::LargeUtf8),
+                DataType::BinaryView => Some(DataType::LargeBinary),
+                _ => None,
+            };
+            match copied_type {
+                Some(copied_type) if is_copying_function && index == 0 => {
+                    *argument = cast(argument.clone(), copied_type);
+                    let result_column = std::mem::replace(column, create_column("copied"));
+                    results.push(define_column(&result_column, cast(column.clone(), result_type.clone())));
+                }
+                // Offsets, defaults and delimiters must stay constants.
+                _ if !argument.any_column_refs() => continue,
+                Some(copied_type) => {
+                    *argument = cast(cast(argument.clone(), copied_type), argument_type);
+                    let Expr::Cast(outer_cast) = argument else { unreachable!("{argument} is not a cast") };
+                    argument = &mut outer_cast.expr;
+                }
+                None => {}
+            }
+            arguments.push(argument);
         }
-        let argument = &mut function.params.args[0];
-        let copied_type = match argument.get_type(input.schema())? {
-            DataType::Utf8View => DataType::LargeUtf8,
-            DataType::BinaryView => DataType::LargeBinary,
-            _ => continue,
-        };
-        *argument = cast(argument.clone(), copied_type);
-        arguments.push(argument);
-        let result_column = std::mem::replace(column, create_column("copied"));
-        results.push(define_column(&result_column, cast(column.clone(), result_type)));
     }
     let input = project_sort_keys(input, arguments.into_iter())?;
     let calls = windows.into_iter().map(|window| define_column(&window.column, window.call)).collect();
