@@ -24,9 +24,8 @@ const NEW_INPUT_INDEX: usize = 4;
 const LOOP_INDEX_INDEX: usize = 5;
 /// The two directions, the dispatch queue and the lock slots follow the header.
 const HEADER_WORDS: usize = 8;
-/// A state word, then the chunk.
-const DIRECTION_WORDS: usize = 32 * 1024;
-const MAX_CHUNK_BYTES: usize = (DIRECTION_WORDS - 1) * WORD_BYTES;
+/// The words other than those of the two directions, which divide the rest of the file equally.
+const FIXED_WORDS: usize = HEADER_WORDS + QUEUE_WORDS + LOCK_SLOT_WORDS;
 /// The state is the length of the unread chunk, or 0. This bit means that the writer waits for it to be read.
 const WRITER_WAITS: u32 = 1 << 31;
 
@@ -49,11 +48,9 @@ pub struct Direction<'a> {
 }
 
 impl Mailbox {
-    pub fn create_file() -> Result<File> {
-        SharedMemory::create_file(
-            "waterline-mailbox",
-            HEADER_WORDS + 2 * DIRECTION_WORDS + QUEUE_WORDS + LOCK_SLOT_WORDS,
-        )
+    /// Each direction takes `direction_bytes`: a state word, then the chunk.
+    pub fn create_file(direction_bytes: usize) -> Result<File> {
+        SharedMemory::create_file("waterline-mailbox", FIXED_WORDS + 2 * (direction_bytes / WORD_BYTES))
     }
 
     pub fn map_file(file: &File) -> Result<Self> {
@@ -64,16 +61,21 @@ impl Mailbox {
         LockSlots(self.0.clone())
     }
 
+    fn count_direction_words(&self) -> usize {
+        (self.0.get_words().len() - FIXED_WORDS) / 2
+    }
+
     pub fn get_requests(&self) -> Direction<'_> {
-        Direction::new(&self.0.get_words()[HEADER_WORDS..][..DIRECTION_WORDS])
+        Direction::new(&self.0.get_words()[HEADER_WORDS..][..self.count_direction_words()])
     }
 
     pub fn get_replies(&self) -> Direction<'_> {
-        Direction::new(&self.0.get_words()[HEADER_WORDS + DIRECTION_WORDS..][..DIRECTION_WORDS])
+        let word_count = self.count_direction_words();
+        Direction::new(&self.0.get_words()[HEADER_WORDS + word_count..][..word_count])
     }
 
     pub fn get_dispatch_queue(&self) -> DispatchQueue<'_> {
-        DispatchQueue(&self.0.get_words()[HEADER_WORDS + 2 * DIRECTION_WORDS..][..QUEUE_WORDS])
+        DispatchQueue(&self.0.get_words()[HEADER_WORDS + 2 * self.count_direction_words()..][..QUEUE_WORDS])
     }
 
     /// The client must have no request open. The gateway sees the signal before it executes the next one.
@@ -155,7 +157,7 @@ impl<'a> Direction<'a> {
         if self.state.fetch_update(Ordering::Acquire, Ordering::Acquire, mark_waiting).is_ok() {
             return false;
         }
-        let (bytes, rest) = input.split_at(input.len().min(MAX_CHUNK_BYTES));
+        let (bytes, rest) = input.split_at(input.len().min(size_of_val(self.chunk)));
         iter_padded_words(bytes).zip(self.chunk).for_each(|(word, target)| target.store(word, Ordering::Relaxed));
         self.state.store(bytes.len() as u32, Ordering::SeqCst);
         *input = rest;
@@ -166,7 +168,7 @@ impl<'a> Direction<'a> {
     pub fn try_append(self, input: &mut &[u8]) -> bool {
         let state = self.state.load(Ordering::Acquire);
         let (start, end) = (state as usize, state as usize + input.len());
-        if start > 0 && start.is_multiple_of(WORD_BYTES) && end <= MAX_CHUNK_BYTES {
+        if start > 0 && start.is_multiple_of(WORD_BYTES) && end <= size_of_val(self.chunk) {
             let targets = &self.chunk[start / WORD_BYTES..];
             iter_padded_words(input).zip(targets).for_each(|(word, target)| target.store(word, Ordering::Relaxed));
             if self.state.compare_exchange(state, end as u32, Ordering::SeqCst, Ordering::Relaxed).is_ok() {
@@ -219,7 +221,8 @@ mod tests {
 
     #[test]
     fn messages_of_any_length_arrive_whole_and_in_order() {
-        let file = Mailbox::create_file().unwrap();
+        const MAX_CHUNK_BYTES: usize = 16 * 1024;
+        let file = Mailbox::create_file(WORD_BYTES + MAX_CHUNK_BYTES).unwrap();
         let (writer, reader) = (Mailbox::map_file(&file).unwrap(), Mailbox::map_file(&file).unwrap());
         let (output, input) = (writer.get_requests(), reader.get_requests());
         let lengths = (1..2000).chain([MAX_CHUNK_BYTES - 1, MAX_CHUNK_BYTES, 5 * MAX_CHUNK_BYTES + 1]);

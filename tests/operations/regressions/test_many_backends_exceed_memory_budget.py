@@ -10,17 +10,12 @@ import pytest
 
 from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
-REASON = (
-    "crash: With 1,000 backends that scan or commit megabytes each, a compute node reached 804 MiB of a 512 MiB"
-    " `memory_budget`, and the compactor 638 MiB. The test needs `--full-size`."
-)
 BUDGET_MIB = 512
 ROLES = ("compute", "compactor")
 SESSION_COUNT = 900
 INSERT_SQL = "INSERT INTO uploads (body) SELECT %b::bytea FROM generate_series(1, 45)"
 
 
-@pytest.mark.xfail(reason=REASON, raises=AssertionError, strict=False)
 @pytest.mark.timeout(1200, func_only=True)
 def test_commits_of_many_backends(start_cluster, is_full_size: bool) -> None:
     if not is_full_size:

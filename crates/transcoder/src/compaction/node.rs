@@ -27,6 +27,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const ERROR_BACKOFF: Duration = Duration::from_secs(1);
 /// The memory of one job: a row group being written, upload parts, and the pages being read from each input.
 const JOB_MEMORY_BYTES: u64 = 512 << 20;
+/// Of a job's memory, what does not depend on the size of its row groups: its reads and its upload parts.
+const JOB_BUFFER_BYTES: u64 = 144 << 20;
+/// Closing a row group holds its pages, their second encoding, and both in the file's buffer.
+const ROW_GROUP_COPY_COUNT: u64 = 4;
+const MIN_ROW_GROUP_BYTES: u64 = 8 << 20;
+/// The memory of the process without jobs, with its caches.
+const FIXED_MEMORY_BYTES: u64 = 128 << 20;
 /// Every other worker takes only jobs up to this size, so that small files are merged while large jobs run.
 const SHORT_JOB_BYTES: u64 = 64 << 20;
 const MIN_WORKER_COUNT: u64 = 2;
@@ -211,10 +218,13 @@ impl Compactor {
 
     /// A budget below that of the minimum number of jobs is met with smaller row groups.
     fn get_writer_options(&self) -> WriterOptions {
-        let job_bytes = (self.context.node.memory_budget.as_u64() / MIN_WORKER_COUNT).min(JOB_MEMORY_BYTES);
+        let divisible_bytes = self.context.node.memory_budget.as_u64().saturating_sub(FIXED_MEMORY_BYTES);
+        let job_bytes = (divisible_bytes / MIN_WORKER_COUNT).min(JOB_MEMORY_BYTES);
+        let row_group_bytes = (job_bytes.saturating_sub(JOB_BUFFER_BYTES) / ROW_GROUP_COPY_COUNT)
+            .clamp(MIN_ROW_GROUP_BYTES, JOB_MEMORY_BYTES / 6);
         let defaults = WriterOptions::default();
         WriterOptions {
-            row_group_bytes: defaults.row_group_bytes.min(job_bytes as usize / 6),
+            row_group_bytes: defaults.row_group_bytes.min(row_group_bytes as usize),
             page_copy_percent: self.context.config.settings.page_copy_percent,
             ..defaults
         }
