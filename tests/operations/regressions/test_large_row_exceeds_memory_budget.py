@@ -1,5 +1,7 @@
 """A large row must keep each node within its `memory_budget`, or be refused."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -7,11 +9,12 @@ from harness import Cluster
 from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
 XFAIL_REASON = (
-    "crash: The transcoder needs about nine times a row's size, and log nodes and page servers about five. A row "
-    "for which a `memory_budget` is too small is refused, but several rows near that limit can together exceed it."
+    "crash: A row for which a `memory_budget` is too small is refused, but concurrent commits of rows near that limit"
+    " can exceed it. With 512 MiB, 16 rows of 49 MiB took a page server to 613 MiB and the compactor to 720. The test"
+    " needs `--full-size`."
 )
 BUDGET_MIB = 512
-ROLES = ("log", "pageserver", "transcoder")
+ROLES = ("log", "pageserver", "transcoder", "compactor")
 
 
 def start_documents_cluster(start_cluster) -> Cluster:
@@ -20,9 +23,10 @@ def start_documents_cluster(start_cluster) -> Cluster:
     return cluster
 
 
-def insert_rows(cluster: Cluster, row_mib: int, row_count: int = 1) -> None:
+def insert_rows(cluster: Cluster, row_mib: int, row_count: int = 1, first_id: int = 1) -> None:
     body = f"(SELECT string_agg(sha512(int4send(part)), '') FROM generate_series(1, {row_mib * 2**20 // 64}) AS part)"
-    cluster.query(f"INSERT INTO documents SELECT id, {body} FROM generate_series(1, {row_count}) AS id")
+    ids = f"generate_series({first_id}, {first_id + row_count - 1})"
+    cluster.query(f"INSERT INTO documents SELECT id, {body} FROM {ids} AS id")
 
 
 def check_peak_memory(cluster: Cluster) -> None:
@@ -42,8 +46,19 @@ def test_large_row_fits_the_budget_or_is_refused(start_cluster):
     assert cluster.query("SELECT id, length(body) FROM documents ORDER BY id") == [(0, 0), (1, 40 * 2**20)]
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, strict=False)
-def test_several_large_rows_fit_the_budget(start_cluster):
+def test_fold_of_several_large_rows_fits_the_budget(start_cluster):
     cluster = start_documents_cluster(start_cluster)
     insert_rows(cluster, 49, row_count=4)
+    cluster.tier()
+    assert get_peak_mib(cluster, "transcoder-0") <= BUDGET_MIB
+
+
+@pytest.mark.xfail(reason=XFAIL_REASON, raises=AssertionError, strict=False)
+@pytest.mark.timeout(600, func_only=True)
+def test_concurrent_large_rows_fit_the_budget(start_cluster, is_full_size: bool):
+    if not is_full_size:
+        pytest.skip("writes 800 MB, which needs --full-size")
+    cluster = start_documents_cluster(start_cluster)
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda first_id: insert_rows(cluster, 49, 2, first_id), range(1, 17, 2)))
     check_peak_memory(cluster)

@@ -7,12 +7,14 @@ use arrow::datatypes::{Int64Type, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::errors::ParquetError;
+use parquet::file::statistics::Statistics;
 use parquet::file::writer::SerializedFileWriter;
 use waterline_types::Lsn;
 
 use super::WriterOptions;
 use super::chunk::Chunk;
 use super::encodings::{choose_properties, shorten_pages};
+use super::large_values::{compute_large_value_statistics, create_large_value_writers};
 use super::page_copies::{choose_copied_columns, choose_page_row_count, write_copies};
 use crate::format::directory::{ColumnPages, Directory, Page, PageIndex, RowGroup, encode_section};
 use crate::format::key_filter::{FilterLayout, build_filter, get_filter_size};
@@ -36,6 +38,8 @@ struct OpenRowGroup {
     key_bytes: usize,
     decoded_bytes: usize,
     has_exceptional_values: bool,
+    /// By column index, for the writers that keep no statistics. The row group then has one batch.
+    large_value_statistics: Vec<(usize, Statistics)>,
 }
 
 pub(super) struct FileEncoder {
@@ -82,8 +86,17 @@ impl FileEncoder {
 
     /// Appends at least one row, given as one array for each column of the schema.
     pub fn append_batch(&mut self, arrays: &[ArrayRef]) -> Result<()> {
+        let statistics = compute_large_value_statistics(&self.writer_factory, &self.arrow_schema, arrays)?;
+        let has_large_value = !statistics.is_empty();
+        if has_large_value && self.open_row_group.row_count > 0 {
+            self.close_row_group()?;
+        }
         let group = &mut self.open_row_group;
-        if group.column_writers.is_empty() {
+        if has_large_value {
+            let column_indexes = statistics.iter().map(|(index, _)| *index);
+            group.column_writers = create_large_value_writers(&self.writer, &self.arrow_schema, column_indexes)?;
+            group.large_value_statistics = statistics;
+        } else if group.column_writers.is_empty() {
             group.column_writers = self.writer_factory.create_column_writers(self.row_groups.len())?;
         }
         for ((writer, field), array) in group.column_writers.iter_mut().zip(self.arrow_schema.fields()).zip(arrays) {
@@ -100,7 +113,8 @@ impl FileEncoder {
         group.row_count += keys.len();
         group.key_bytes += keys.get_buffer_memory_size();
         group.keys.push(keys.clone());
-        let is_full = group.row_count >= self.options.row_group_row_count
+        let is_full = has_large_value
+            || group.row_count >= self.options.row_group_row_count
             || group.decoded_bytes >= MAX_DECODED_ROW_GROUP_BYTES
             || group.key_bytes + self.get_open_row_group_bytes() >= self.options.row_group_bytes;
         if is_full { self.close_row_group() } else { Ok(()) }
@@ -165,6 +179,10 @@ impl FileEncoder {
         let writers = std::mem::take(&mut group.column_writers).into_iter().zip(self.schema.iter_parquet_columns());
         let mut chunks =
             writers.map(|(writer, column)| Chunk::from_writer(writer, column)).collect::<Result<Vec<_>>>()?;
+        for (index, statistics) in &group.large_value_statistics {
+            let metadata = &mut chunks[*index].description.metadata;
+            *metadata = metadata.clone().into_builder().set_statistics(statistics.clone()).build()?;
+        }
         let copies = self.encode_page_copies(&mut chunks[..self.schema.columns.len()], &group)?;
         let columns = self.write_chunks(&chunks)?;
         let lookup_index =
@@ -200,7 +218,7 @@ impl FileEncoder {
     fn encode_page_copies(&self, chunks: &mut [Chunk], group: &OpenRowGroup) -> Result<Vec<(usize, Chunk)>> {
         let stored_bytes = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
         let is_small_file = ((self.writer.bytes_written() + stored_bytes) as u64) < MAX_WHOLE_FILE_BYTES / 2;
-        if self.options.page_copy_percent == 0 || is_small_file {
+        if self.options.page_copy_percent == 0 || is_small_file || !group.large_value_statistics.is_empty() {
             return Ok(Vec::new());
         }
         let page_row_count = choose_page_row_count(group.row_count, stored_bytes, group.decoded_bytes);

@@ -6,6 +6,7 @@ mod delete_file;
 mod encoder;
 mod encodings;
 mod footer;
+mod large_values;
 mod memory_file;
 mod page_copies;
 mod upload;
@@ -19,7 +20,7 @@ pub use upload::Upload;
 
 /// About the memory of a writer for each column, apart from the row group: a compressor, a dictionary and an open page.
 pub const COLUMN_WRITER_BYTES: usize = 160 << 10;
-/// How many copies of a row exist at once while it is encoded. Most of them are inside the Parquet library.
+/// How many copies of a row may exist at once while it is encoded. Most of them are inside the Parquet library.
 pub const ENCODED_ROW_COPY_COUNT: usize = 9;
 
 /// The layout of a file. Readers accept any layout.

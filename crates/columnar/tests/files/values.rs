@@ -211,6 +211,37 @@ async fn column_names_never_collide_in_a_file() {
     assert_eq!(names.len(), schema.fields().len());
 }
 
+/// The bounds of a chunk with such a value are computed apart from its pages. That of 0xFF bytes has no short upper bound.
+#[tokio::test]
+async fn statistics_cover_values_of_many_megabytes() {
+    for (column_type, pattern) in
+        [(ColumnType::Text, "€".as_bytes()), (ColumnType::Binary, b"\0"), (ColumnType::Binary, b"\xff")]
+    {
+        let large_value = pattern.repeat((17 << 20) / pattern.len());
+        let values = [Value::Null, Value::Bytes(b"b"), Value::Bytes(&large_value), Value::Bytes(b"a"), Value::Null];
+        let rows = values.map(|value| encode_row(&[value]));
+        let database = load_rows(&[column_type], &rows, WriterOptions::default()).await;
+        assert!(read_rows(&database).await == rows);
+        let file = &database.get_data_files()[0];
+        assert_eq!(file.statistics.get_column(0).unwrap().null_count, 2);
+        for value in [&large_value[..], b"a", b"b"] {
+            let bound = Bound::Included(Scalar::Bytes(Bytes::copy_from_slice(value)));
+            let ranges = vec![ColumnRange { position: 0, lower: bound.clone(), upper: bound }];
+            let found = read_batch(&database, ScanOptions { ranges, ..Default::default() }).await;
+            let found = cast(found.column(0), &arrow::datatypes::DataType::BinaryView).unwrap();
+            assert!(found.as_binary_view().iter().any(|each| each == Some(value)));
+        }
+        let bytes = database.objects.get(&file.info.name.to_path()).await.unwrap().bytes().await.unwrap();
+        let builder = ParquetRecordBatchReaderBuilder::try_new(bytes).unwrap();
+        let statistics = builder.metadata().row_group(0).column(0).statistics().unwrap();
+        let bounds = statistics.min_bytes_opt().unwrap()..=statistics.max_bytes_opt().unwrap();
+        assert!(bounds.contains(&&large_value[..]) && bounds.contains(&&b"b"[..]));
+        let batch = read_as_parquet(&database, file.info.name).await.1;
+        let column = cast(batch.column(0), &arrow::datatypes::DataType::BinaryView).unwrap();
+        assert!(column.as_binary_view().value(2) == large_value);
+    }
+}
+
 /// The file is large enough for a multipart upload.
 #[tokio::test]
 async fn update_keeps_an_untouched_value_of_many_megabytes() {
