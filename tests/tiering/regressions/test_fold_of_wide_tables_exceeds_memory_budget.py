@@ -10,7 +10,9 @@ COLUMNS = ", ".join(f"metric_{index} int" for index in range(COLUMN_COUNT))
 
 
 def check_fold_memory(start_cluster, partition_count: int) -> None:
-    cluster = start_cluster({"transcoder.memory_budget": f"{BUDGET_MIB}MiB"}, log_nodes=1, page_servers=1, computes=1)
+    # One fold gets both statements of a round, and so writes the most files.
+    settings = {"transcoder.memory_budget": f"{BUDGET_MIB}MiB", "settings.fold_interval_ms": 3_600_000}
+    cluster = start_cluster(settings, log_nodes=1, page_servers=1, computes=1)
     cluster.query(f"CREATE TABLE metrics (id int PRIMARY KEY, {COLUMNS}) PARTITION BY HASH (id)")
     for index in range(partition_count):
         bounds = f"WITH (MODULUS {partition_count}, REMAINDER {index})"

@@ -5,14 +5,17 @@ import pytest
 from tiering.regressions.test_fold_of_wide_tables_exceeds_memory_budget import check_fold_memory
 
 REASON = (
-    "crash: The transcoder's memory grows with the number of columns of all partitions. Two folds of a table with 1,000"
-    " columns and 320 partitions took it to 561 MiB of a 512 MiB `memory_budget`. The test needs `--full-size`."
+    "crash: The transcoder's memory grows with the number of columns of all partitions. With 1,000 columns, 320"
+    " partitions take it to 469 MiB of a 512 MiB `memory_budget`, and more can exceed that. The test needs `--full-size`."
 )
 
 
-@pytest.mark.xfail(reason=REASON, raises=AssertionError, strict=False)
+@pytest.mark.parametrize(
+    "partition_count",
+    [320, pytest.param(480, marks=pytest.mark.xfail(reason=REASON, raises=AssertionError, strict=False))],
+)
 @pytest.mark.timeout(1200, func_only=True)
-def test_fold_of_hundreds_of_partitions(start_cluster, is_full_size: bool) -> None:
+def test_fold_of_hundreds_of_partitions(start_cluster, is_full_size: bool, partition_count: int) -> None:
     if not is_full_size:
         pytest.skip("runs for minutes, which needs --full-size")
-    check_fold_memory(start_cluster, partition_count=320)
+    check_fold_memory(start_cluster, partition_count)

@@ -25,6 +25,10 @@ const SMALL_PARTITION_THREAD_COUNT: usize = 32;
 /// About the memory of a small partition's three writers for each column. They have no full pages.
 const SMALL_PARTITION_COLUMN_BYTES: usize = 32 << 10;
 const MAX_PACKED_PARTITION_BYTES: usize = 256 << 10;
+/// About the Parquet metadata of a partition's three files for each column.
+const COLUMN_METADATA_BYTES: usize = 1 << 10;
+/// Files stay in memory until they are packed, so their partitions are written in groups of about this estimated size.
+const MAX_PACKED_GROUP_BYTES: usize = 16 << 20;
 /// A staged partition needs memory for its writes as well as for their encoding and upload.
 const STAGED_MEMORY_FACTOR: usize = 3;
 
@@ -67,7 +71,7 @@ impl FoldPlan<'_> {
         write_partition: impl AsyncFn(&TargetStore, &TableDescriptor, &[Entry<'_>]) -> Result<Vec<Arc<F>>> + Sync,
         get_info: fn(&mut F) -> &mut FileInfo,
     ) -> Result<Vec<Arc<F>>> {
-        let write_to = |target, partitions| {
+        let write_to = |target: &TargetStore, partitions| {
             self.process_partitions(partitions, runtime, async |table: &TableDescriptor, entries: &[Entry<'_>]| {
                 write_partition(target, table, entries).await
             })
@@ -76,10 +80,21 @@ impl FoldPlan<'_> {
         if partitions.iter().filter(|partition| is_small(partition)).count() <= MAX_UNPACKED_COUNT {
             return write_to(target, partitions);
         }
-        let (small_partitions, large_partitions) = partitions.into_iter().partition(is_small);
-        let staging = target.create_staging();
-        let mut files = write_to(&staging, small_partitions)?;
-        runtime.block_on(staging.pack_files(files.iter_mut().map(|file| get_info(Arc::make_mut(file))).collect()))?;
+        let (small_partitions, large_partitions): (Vec<_>, _) = partitions.into_iter().partition(is_small);
+        let (mut small_partitions, mut files) = (small_partitions.into_iter().peekable(), Vec::new());
+        while small_partitions.peek().is_some() {
+            let mut group_bytes = 0;
+            let group = std::iter::from_fn(|| {
+                let partition = small_partitions.next_if(|_| group_bytes < MAX_PACKED_GROUP_BYTES)?;
+                group_bytes += partition.memory_bytes + partition.descriptor.columns.len() * COLUMN_METADATA_BYTES;
+                Some(partition)
+            });
+            let staging = target.create_staging();
+            let mut group_files = write_to(&staging, group.collect())?;
+            let infos = group_files.iter_mut().map(|file| get_info(Arc::make_mut(file))).collect();
+            runtime.block_on(staging.pack_files(infos))?;
+            files.append(&mut group_files);
+        }
         files.extend(write_to(target, large_partitions)?);
         Ok(files)
     }
