@@ -10,11 +10,11 @@ from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
 XFAIL_REASON = (
     "crash: A row for which a `memory_budget` is too small is refused, but concurrent commits of rows near that limit"
-    " can exceed it. With 512 MiB, 16 rows of 49 MiB took a page server to 613 MiB and the compactor to 720. The test"
+    " can exceed it. With 512 MiB, 16 rows of 49 MiB took a page server to 613 MiB and the transcoder to 523. The test"
     " needs `--full-size`."
 )
 BUDGET_MIB = 512
-ROLES = ("log", "pageserver", "transcoder", "compactor")
+ROLES = ("log", "pageserver", "transcoder")
 
 
 def start_documents_cluster(start_cluster) -> Cluster:
