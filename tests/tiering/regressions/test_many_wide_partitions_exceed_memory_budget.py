@@ -6,7 +6,7 @@ from tiering.regressions.test_fold_of_wide_tables_exceeds_memory_budget import c
 
 REASON = (
     "crash: The transcoder's memory grows with the number of columns of all partitions. With 1,000 columns, 320"
-    " partitions take it to 469 MiB of a 512 MiB `memory_budget`, and more can exceed that. The test needs"
+    " partitions take it to 469 MiB of a 512 MiB `memory_budget`, and 480 to 553. The test needs"
     " `--full-size`."
 )
 
