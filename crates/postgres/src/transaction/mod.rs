@@ -100,7 +100,8 @@ pub fn is_terminating() -> bool {
 
 /// Opens a connection to the node's gateway.
 pub fn connect() -> Result<StorageTransaction> {
-    let connection = Connection::connect(&settings::get_gateway_socket(), is_interrupted)?;
+    let should_cancel_request = || is_interrupted() || waits::missed_locks::should_cancel_wait();
+    let connection = Connection::connect(&settings::get_gateway_socket(), should_cancel_request)?;
     Ok(Transaction::new(connection.with_slow_request_observer(crate::transaction::waits::set_storage_wait)))
 }
 

@@ -21,6 +21,7 @@ use crate::pg::local::BackendLocal;
 use crate::pg::settings;
 use crate::transaction::catalog::store::{self, LOCKS};
 use crate::transaction::catalog::{OpenRelation, get_form, has_new_storage, to_string};
+use crate::transaction::waits::missed_locks;
 use crate::transaction::{self, snapshot};
 
 const FIRST_QUEUE_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -51,10 +52,11 @@ pub fn get_wait_policy() -> WaitPolicy {
     settings::get_lock_timeout().map_or(WaitPolicy::Block, WaitPolicy::Timeout)
 }
 
-/// Locks `keys` of `LOCKS`. Returns false if `wait_policy` has ended a wait.
+/// Locks `keys` of `LOCKS`. Returns false if `wait_policy` or `missed_locks::should_cancel_wait` has ended a wait.
 pub fn try_lock_keys(keys: &[Bytes], mode: LockMode, wait_policy: WaitPolicy) -> bool {
     let request_locks =
         || match transaction::try_with(|storage| block_on(storage.lock_many(LOCKS, keys, mode, wait_policy, false))) {
+            Err(error) if error.kind == ErrorKind::Canceled && missed_locks::is_wait_canceled() => false,
             Err(error) if error.kind != ErrorKind::LockNotAvailable => transaction::raise_storage_error(error),
             result => result.is_ok(),
         };

@@ -30,6 +30,7 @@ use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::catalog::freshness;
 use crate::transaction::catalog::shared::get_state;
 use crate::transaction::catalog::store::{self, LOCKS};
+use crate::transaction::waits::missed_locks::{WaitScope, is_wait_canceled};
 use crate::transaction::{self, lock_releases, parallel, snapshot};
 
 /// All zeros is the initial state, in which locks may have been missed.
@@ -116,7 +117,7 @@ unsafe fn list_new_locks(locks: impl IntoIterator<Item = HeldLock>) -> Vec<HeldL
     locks.into_iter().filter(|lock| is_new(lock) && lock.is_visible_to_peers()).collect()
 }
 
-/// Returns false if `wait_policy` has ended a wait.
+/// Returns false if `wait_policy` or `should_cancel_wait` has ended a wait.
 fn try_store_locks(locks: &[HeldLock], wait_policy: WaitPolicy) -> bool {
     let mut targets: Vec<_> = locks.iter().flat_map(list_storage_locks).collect();
     targets.sort_unstable_by(|left, right| right.cmp(left));
@@ -132,7 +133,7 @@ fn try_store_locks(locks: &[HeldLock], wait_policy: WaitPolicy) -> bool {
 }
 
 unsafe fn store_locks(locks: &[HeldLock], wait_policy: WaitPolicy) {
-    if !try_store_locks(locks, wait_policy) {
+    if !try_store_locks(locks, wait_policy) && !is_wait_canceled() {
         // The refusal does not say which of several relations it is for.
         let relation = if let [lock] = locks { lock.get_relation_oid() } else { None };
         raise_lock_refusal(relation.unwrap_or(0).into(), wait_policy);
@@ -182,7 +183,10 @@ unsafe fn store_dml_locks(locks: impl IntoIterator<Item = HeldLock>, wait_policy
     }
     prepare_side_effect(SideEffect::Unrepeatable);
     if !try_store_locks(&locks, WaitPolicy::NoWait) {
+        let scope = WaitScope::enter();
         store_locks(&locks, wait_policy);
+        drop(scope);
+        pgrx::check_for_interrupts!();
         Report::new("40001", "a relation of the statement was locked while this compute node was unreachable").raise();
     }
     // A holder may have committed just before the request. This fails if its schema change needs one of `locks`.

@@ -42,7 +42,7 @@ const PASSWORD_FILE: &str = "waterline.peer_password";
 const CA_CERTIFICATE_FILE: &str = "ca.crt";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a prepared entry waits for a conflicting transaction, which may need the head of the history to commit.
-const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A transaction that has run for longer looks again, before it commits, for nodes that it has no session on.
 const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
 /// How long a transaction waits for a free connection of another node, whose idle pooled backends exit after 60 s. The deadlock
@@ -504,19 +504,19 @@ pub unsafe fn broadcast(request: &PeerRequest) {
 
 /// Opens the sessions, or drops those that have ended.
 pub unsafe fn refresh_sessions() {
-    add_late_nodes();
+    add_late_nodes(Duration::ZERO);
     broadcast(&EMPTY_REQUEST);
     pgrx::check_for_interrupts!();
 }
 
-/// Includes each node that has started or returned since the transaction's first request, if no transaction there
-/// conflicts with the locks. The commit then fails none of that node's transactions.
-pub unsafe fn add_late_nodes() {
+/// Includes each node that has started or returned since the transaction's first request, if it grants the locks
+/// within `timeout`. The commit then fails none of that node's transactions.
+pub unsafe fn add_late_nodes(timeout: Duration) {
     if PEERS.borrow().registry.as_ref().is_none_or(|(_, time)| time.elapsed() < MAX_REGISTRY_AGE) {
         return;
     }
     broadcast(&EMPTY_REQUEST);
-    lock_skipped_nodes(read_registry(), Duration::ZERO);
+    lock_skipped_nodes(read_registry(), timeout);
 }
 
 /// Includes each node that has started or returned while the transaction waited for its locks on the others.

@@ -172,7 +172,8 @@ unsafe fn publish_changes() {
     }
     cluster_locks.extend(dependencies::list_locks());
     peers::acquire_locks(&cluster_locks);
-    peers::add_late_nodes();
+    // A waiter on such a node needs time to release its locks. See `missed_locks::should_cancel_wait`.
+    peers::add_late_nodes(peers::CONFLICT_TIMEOUT);
     peers::begin_sessions();
     cluster_locks.extend(weak_locks.into_iter().map(|lock| lock.with_mode(pg_sys::RowExclusiveLock)));
 

@@ -4,6 +4,7 @@
 //! another time here, which is enough because an edge counts only if it is seen repeatedly.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ptr::NonNull;
 use std::time::Duration;
 
 use pgrx::pg_sys::{self, LOCKMODE, PGPROC};
@@ -96,7 +97,19 @@ pub unsafe fn iter_processes() -> impl Iterator<Item = *mut PGPROC> {
     (0..global.allProcCount as usize).map(|index| global.allProcs.add(index)).filter(|&process| (*process).pid != 0)
 }
 
-/// A detached block has its session's number.
+/// Returns whether another process waits for a lock, other than an advisory one, that this backend holds in a conflicting mode.
+pub unsafe fn blocks_other_process() -> bool {
+    iter_processes().any(|process| {
+        let Some(lock) = NonNull::new((&raw const (*process).waitLock).read_volatile()) else { return false };
+        let (tag, awaited_mode) = ((&raw const (*lock.as_ptr()).tag).read_volatile(), (*process).waitLockMode);
+        let conflicts =
+            |mode| pg_sys::DoLockModesConflict(mode, awaited_mode) && pg_sys::LockHeldByMe(&tag, mode, false);
+        tag.locktag_lockmethodid == pg_sys::DEFAULT_LOCKMETHOD as u8
+            && (pg_sys::AccessShareLock as LOCKMODE..=pg_sys::AccessExclusiveLock as LOCKMODE).any(conflicts)
+    })
+}
+
+/// A detached block has its session's number. The result never has the calling process.
 unsafe fn list_holder_pids(lock: *mut pg_sys::LOCK, mode: LOCKMODE) -> Vec<i32> {
     let (tag, mut holder_count) = ((&raw const (*lock).tag).read_volatile(), 0);
     let holders = pg_sys::GetLockConflicts(&tag, mode, &mut holder_count);

@@ -6,6 +6,7 @@
 pub mod epochs;
 pub mod eviction;
 pub mod local_waits;
+pub mod missed_locks;
 pub mod queue_waits;
 pub mod table_waits;
 
