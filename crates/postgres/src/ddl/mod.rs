@@ -57,7 +57,7 @@ pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
 pub use self::statements::databases::begin_database_drop;
 pub use self::statements::partitions::has_pending_triggers;
 pub use self::statements::restarts::{prepare_trigger_call, record_notice};
-pub use self::statements::type_changes::{check_arbiter_index, may_await_rebuild};
+pub use self::statements::type_changes::{check_arbiter_index, may_await_rebuild, rebuild_arbiter_indexes};
 use self::statements::{concurrent_index, concurrent_queues, databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
 use crate::pg::ffi::call_guarded;

@@ -226,6 +226,9 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     if is_cursor {
         cursor_plan::remove_offload_if_updatable(&mut *query);
     }
+    if !is_explain_only {
+        ddl::rebuild_arbiter_indexes(&*(*query).plannedstmt);
+    }
     let may_reuse = !is_explain_only && !is_cursor && NEXT_START_HOOK.get().is_none() && NEXT_END_HOOK.get().is_none();
     let scope = StatementScope::enter(StatementKind::Query, query);
     match NEXT_START_HOOK.get() {

@@ -7,16 +7,16 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
-use waterline_types::ColumnType;
+use waterline_types::{ColumnType, TableId};
 
-use crate::access::relation::is_stored;
+use crate::access::relation::{get_storage_id, is_stored};
 use crate::ddl::apply::temporary_children::is_temporary;
 use crate::ddl::apply::temporary_sessions::reject_temporary_table;
 use crate::ddl::locks::dependencies::list_nested_types;
 use crate::pg::codec::ValueCodec;
 use crate::pg::codec::stable_text::{RenamedLabel, with_renamed_label};
 use crate::pg::error::{Report, raise_unsupported};
-use crate::pg::ffi::{allocate_zeroed, call_guarded};
+use crate::pg::ffi::{allocate_zeroed, call_guarded, iter_pointers};
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::{self, Catalog, OpenRelation, get_form, scan_catalog, to_string};
 
@@ -24,6 +24,8 @@ use crate::transaction::catalog::{self, Catalog, OpenRelation, get_form, scan_ca
 static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
 /// The number of those that belong to enclosing statements.
 static ENCLOSING_COUNT: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
+/// The storage of the indexes that `rebuild_arbiter_indexes` has rebuilt since the last of those changes.
+static REBUILT_INDEXES: BackendLocal<RefCell<Vec<TableId>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 unsafe extern "C-unwind" {
     /// Closes `table`. `options` is a `ClusterParams`.
@@ -148,10 +150,45 @@ pub unsafe fn may_await_rebuild(index: pg_sys::Relation) -> bool {
         && list_nested_types(index).into_iter().any(|oid| relations.contains(&pg_sys::get_typ_typrelid(oid.into())))
 }
 
-/// A `table_rewrite` trigger, or a function of a default or a USING clause, runs before the index `oid` can be rebuilt.
+unsafe fn has_outdated_keys(index: pg_sys::Relation) -> bool {
+    may_await_rebuild(index) && !REBUILT_INDEXES.borrow().contains(&get_storage_id(index))
+}
+
+unsafe fn has_conflict_clause(statement: &pg_sys::PlannedStmt) -> bool {
+    let plans = iter_pointers::<pg_sys::Plan>(statement.subplans).chain([statement.planTree]);
+    plans
+        .filter(|&plan| pgrx::is_a(plan.cast(), NodeTag::T_ModifyTable))
+        .any(|plan| (*plan.cast::<pg_sys::ModifyTable>()).onConflictAction != pg_sys::OnConflictAction::ONCONFLICT_NONE)
+}
+
+/// Must run before the executor opens the indexes of `statement`. A `table_rewrite` trigger, or a function of a default or a USING
+/// clause, runs before `adapt_reshaped_relations`, and ON CONFLICT cannot do without its unique indexes.
+#[inline]
+pub unsafe fn rebuild_arbiter_indexes(statement: &pg_sys::PlannedStmt) {
+    if RESHAPED_RELATIONS.borrow().is_empty() || !super::is_running_ddl() || !has_conflict_clause(statement) {
+        return;
+    }
+    for oid in BTreeSet::from_iter(list_expression_key_types().into_iter().map(|(_, index)| index.to_u32())) {
+        let (oid, table) = (Oid::from(oid), pg_sys::IndexGetRelation(oid.into(), true));
+        // The rows of a reshaped table do not match its descriptor until it has been rewritten.
+        let can_rebuild = !RESHAPED_RELATIONS.borrow().contains(&table)
+            && pg_sys::CheckRelationOidLockedByMe(oid, pg_sys::AccessExclusiveLock as i32, false)
+            && is_stored_table(table)
+            && OpenRelation::try_open(oid, pg_sys::NoLock).is_some_and(|index| {
+                (*(*index.0).rd_index).indisunique && (*index.0).rd_refcnt == 1 && has_outdated_keys(index.0)
+            });
+        if can_rebuild {
+            rebuild_index(oid);
+            pg_sys::CommandCounterIncrement();
+            REBUILT_INDEXES.borrow_mut().push(get_storage_id(OpenRelation::open(oid, pg_sys::NoLock).0));
+        }
+    }
+}
+
+/// Fails if `rebuild_arbiter_indexes` could not rebuild the index `oid`.
 #[inline]
 pub unsafe fn check_arbiter_index(oid: Oid) {
-    if !RESHAPED_RELATIONS.borrow().is_empty() && may_await_rebuild(OpenRelation::open(oid, pg_sys::NoLock).0) {
+    if !RESHAPED_RELATIONS.borrow().is_empty() && has_outdated_keys(OpenRelation::open(oid, pg_sys::NoLock).0) {
         let name = to_string(pg_sys::get_rel_name(oid));
         Report::new(
             "55006",
@@ -163,6 +200,7 @@ pub unsafe fn check_arbiter_index(oid: Oid) {
 
 pub unsafe fn record_reshaped_relation(oid: Oid) {
     RESHAPED_RELATIONS.borrow_mut().push(oid);
+    REBUILT_INDEXES.borrow_mut().clear();
     // An event trigger will run before the rebuild, and may have cached a plan with an outdated index.
     if pg_sys::trackDroppedObjectsNeeded() {
         pg_sys::ResetPlanCache();
@@ -193,7 +231,7 @@ pub unsafe fn adapt_reshaped_relations() {
 /// Must run before `statement` locks its relation, because queries lock a table and its indexes before the types in their keys.
 pub unsafe fn lock_outdated_indexes(statement: &pg_sys::AlterTableStmt, relation: Oid) {
     let row_type = pg_sys::get_rel_type_id(relation);
-    if crate::pg::ffi::iter_pointers(statement.cmds).any(|command| super::queues::is_column_change(command))
+    if iter_pointers(statement.cmds).any(|command| super::queues::is_column_change(command))
         && row_type != Oid::INVALID
         && pg_sys::object_ownercheck(pg_sys::RelationRelationId, relation, pg_sys::GetUserId())
     {
