@@ -16,8 +16,10 @@ use tokio_postgres::{Client, Config, Row};
 use crate::tls::create_tls_connector;
 use crate::{MINIMAL_OPTIONS, SESSION_OPTIONS};
 
+/// A failed statement is not logged, because it can contain secrets, such as the values of the source's settings.
 const TARGET_OPTIONS: &str = "-c session_replication_role=replica -c event_triggers=off -c transaction_timeout=0 \
-    -c check_function_bodies=off -c waterline.enable_speculation=off -c waterline.enable_executor_reuse=off";
+    -c check_function_bodies=off -c waterline.enable_speculation=off -c waterline.enable_executor_reuse=off \
+    -c log_min_error_statement=panic";
 /// Objects that a dump gives no owner, such as extensions, then belong to the bootstrap superuser.
 const SET_ROLE: &str = "SELECT set_config('role', pg_get_userbyid(10), false)";
 /// A node of an earlier release would accept the role settings as placeholders, and run owners' functions as the superuser.
@@ -97,12 +99,13 @@ impl TargetDatabase {
     }
 }
 
-pub async fn copy_from_bytes(client: &Client, statement: &str, data: Bytes) -> Result<()> {
+/// Returns the row count.
+pub async fn copy_from_bytes(client: &Client, statement: &str, data: Bytes) -> Result<u64> {
     let mut sink = std::pin::pin!(client.copy_in(statement).await?);
     for chunk in data.chunks(COPY_MESSAGE_BYTES) {
         sink.feed(data.slice_ref(chunk)).await?;
     }
-    Ok(sink.finish().await.map(drop)?)
+    Ok(sink.finish().await?)
 }
 
 pub struct Connection {
@@ -156,8 +159,8 @@ impl Connection {
         self.run_monitored(copy_rows).await
     }
 
-    /// Runs the COPY `statement` with the output of `producer`. It completes only if `producer` succeeds.
-    pub async fn copy_from_process(&self, statement: &str, mut producer: tokio::process::Child) -> Result<()> {
+    /// Runs the COPY `statement` with the output of `producer`, and returns the row count. It completes only if `producer` succeeds.
+    pub async fn copy_from_process(&self, statement: &str, mut producer: tokio::process::Child) -> Result<u64> {
         use tokio::io::AsyncReadExt;
         let mut output = producer.stdout.take().context("the standard output is not a pipe")?;
         let copy_rows = async |client: &Client| {
@@ -170,7 +173,7 @@ impl Connection {
                 sink.feed(buffer.freeze()).await?;
             }
             crate::source::wait_for_output(producer).await?;
-            Ok(sink.finish().await.map(drop)?)
+            Ok(sink.finish().await?)
         };
         self.run_monitored(copy_rows).await
     }

@@ -94,6 +94,12 @@ impl<'a> LoadJob<'a> {
         Ok(self.client.fetch_control_state().await?.bulk.require_job(self.id)?.clone())
     }
 
+    /// The transaction of a task without rows commits nothing, and so leaves the task unfinished.
+    pub async fn finish_empty_task(&self, task: u32) -> Result<()> {
+        let change = JobChange::FinishTask { job: self.id, task, block_count: 0 };
+        commit_change(self.client.open_transaction(), change).await.map(drop)
+    }
+
     /// Returns a view whose manifest has the files of every finished task.
     pub async fn wait_for_staged_files(&self) -> Result<View> {
         let commit_lsn = self.client.fetch_read_position().await?.commit_lsn;

@@ -154,27 +154,28 @@ impl Copier<'_> {
         self.migration.source.spawn_script(&copy.snapshot.format_script(table, &script))
     }
 
-    /// Commits the open transaction of `connection`.
+    /// Commits the open transaction of `connection`, and returns the row count.
     async fn copy_rows(
         &self,
         connection: &Connection,
         table: &Table,
         copy: &TableCopy,
         input: TaskInput,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let script = self.migration.plan.settings.format_write_script(table, table.has_generated_columns());
         connection.execute_script(&script).await?;
         let statement = table.format_copy_statement(&table.format_stored_columns());
-        match input {
+        let row_count = match input {
             TaskInput::Pages(task) => {
                 let producer = self.spawn_reader(table, copy, task)?;
-                connection.copy_from_process(&statement, producer).await.map_err(allow_retry_after_loss)?;
+                connection.copy_from_process(&statement, producer).await.map_err(allow_retry_after_loss)?
             }
             TaskInput::Rows(rows) => {
-                connection.run_monitored(async |client| copy_from_bytes(client, &statement, rows.into()).await).await?;
+                connection.run_monitored(async |client| copy_from_bytes(client, &statement, rows.into()).await).await?
             }
-        }
-        connection.execute_script("COMMIT").await
+        };
+        connection.execute_script("COMMIT").await?;
+        Ok(row_count)
     }
 
     async fn run_job(&self, table: &Table, copy: &TableCopy, destination: &Destination, size_bytes: u64) -> Result<()> {
@@ -199,7 +200,9 @@ impl Copier<'_> {
                         ))
                         .await?;
                     connection.execute_script("BEGIN").await?;
-                    self.copy_rows(&connection, table, copy, input).await?;
+                    if self.copy_rows(&connection, table, copy, input).await? == 0 {
+                        job.finish_empty_task(task).await?;
+                    }
                 }
                 drop(permit);
                 add_task_progress(task);
