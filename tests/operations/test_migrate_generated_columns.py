@@ -104,7 +104,7 @@ def test_setting_survives_invalidation_and_ends_with_statement(shared_cluster: C
 
 
 @pytest.mark.skipif(not OLDER_SERVER_PATHS, reason="no server of PostgreSQL 14 to 17 is in /usr/lib/postgresql")
-def test_cutover_compares_unpublished_columns(shared_cluster: Cluster, tmp_path: Path) -> None:
+def test_cutover_copies_unpublished_columns(shared_cluster: Cluster, tmp_path: Path) -> None:
     with (
         run_stock_postgres("wal_level=logical", bin_directory=OLDER_SERVER_PATHS[0].parent) as server_url,
         create_migration(shared_cluster, server_url, "unpublished", tmp_path) as migration,
@@ -116,14 +116,6 @@ def test_cutover_compares_unpublished_columns(shared_cluster: Cluster, tmp_path:
         write_tables(migration, 5, "UPDATE {table} SET note = 'paid' WHERE id = 2")
         migration.run_command("verify")
         write_tables(migration, 20, INSERT.format(3))
-        with pytest.raises(CommandError) as error:
-            migration.run_command("cutover")
-        assert 'for ("id") = (3), ("tax") is (20) in the source and (5) in the target' in str(error.value)
-        assert str(error.value).count("is (20) in the source and (5) in the target") == len(TABLES)
-
-        migration.query_target(
-            ";".join(["SET shop.rate = 20", *(f"UPDATE {table} SET net = net WHERE id = 3" for table in TABLES)])
-        )
         migration.run_command("cutover")
         for table in TABLES:
             assert migration.query_target(f"SELECT id, tax FROM {table} ORDER BY id") == [(1, 11), (2, 5), (3, 20)]

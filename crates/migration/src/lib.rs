@@ -32,6 +32,12 @@ pub fn get_sqlstate(error: &anyhow::Error) -> Option<&str> {
     }
 }
 
+/// Whether the target's error comes from a RAISE statement.
+pub fn is_raised_by_plpgsql(error: &anyhow::Error) -> bool {
+    let routine = error.downcast_ref::<tokio_postgres::Error>().and_then(|error| error.as_db_error()?.routine());
+    routine == Some("exec_stmt_raise")
+}
+
 pub fn is_permanent(error: &anyhow::Error) -> bool {
     let is_transient = |sqlstate: &str| TRANSIENT_ERROR_CLASSES.iter().any(|class| sqlstate.starts_with(class));
     error.is::<PermanentError>() || get_sqlstate(error).is_some_and(|sqlstate| !is_transient(sqlstate))

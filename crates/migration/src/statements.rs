@@ -188,13 +188,9 @@ impl TableWrites {
         )
     }
 
-    fn has_generated_values(&self) -> bool {
-        self.table.has_generated_columns() && !self.table.has_unpublished_columns()
-    }
-
     /// Returns the number of inserted rows. `waterline.supplied_generated_columns` applies to an INSERT only inside EXPLAIN.
     async fn execute_insert(&self, client: &Client, insert: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<u64> {
-        if !self.has_generated_values() {
+        if !self.table.has_published_generated_columns() {
             return Ok(client.execute(insert, parameters).await?);
         }
         let statement = format!("EXPLAIN (ANALYZE, TIMING OFF, FORMAT YAML) {insert} RETURNING 1");
@@ -226,7 +222,7 @@ impl TableWrites {
             return Ok(());
         }
         let (name, write_script) =
-            (&self.table.name, settings.format_write_script(&self.table, self.has_generated_values()));
+            (&self.table.name, settings.format_write_script(&self.table, self.table.has_published_generated_columns()));
         client.batch_execute(&write_script).await?;
         if self.is_truncated {
             // TRUNCATE refuses a table that a foreign key references, even as a replica.

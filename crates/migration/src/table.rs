@@ -101,12 +101,17 @@ pub struct Table {
     pub owner_name: String,
     /// Those that pgoutput sends.
     pub columns: Vec<Column>,
-    /// Quoted. Before PostgreSQL 18, `columns` lacks the generated ones.
+    /// The quoted names of the columns whose values the target gets from the source. Before PostgreSQL 18, `columns` lacks the
+    /// generated ones, and these lack the generated ones that call only built-in functions. The target computes those, because
+    /// results such as stems differ between versions, and its queries must match them.
     #[serde(default)]
     pub stored_column_names: Vec<String>,
     /// Those of `stored_column_names` that are generated.
     #[serde(default)]
     pub generated_column_names: Vec<String>,
+    /// Whether one of `stored_column_names` is a `tsvector` of a source before PostgreSQL 18.
+    #[serde(default)]
+    pub has_outdated_lexemes: bool,
     /// Whether the DDL of [`Self::format_read_script`] would fire an event trigger that the migration's role cannot disable.
     #[serde(default)]
     pub fires_event_triggers: bool,
@@ -133,6 +138,10 @@ impl Table {
     /// Whether the stream lacks the generated columns, as before PostgreSQL 18, so that the target must compute them.
     pub fn has_unpublished_columns(&self) -> bool {
         self.columns.len() < self.stored_column_names.len()
+    }
+
+    pub fn has_published_generated_columns(&self) -> bool {
+        self.has_generated_columns() && !self.has_unpublished_columns()
     }
 
     pub fn format_published_columns(&self) -> String {

@@ -3,6 +3,15 @@ WITH RECURSIVE domains (domain_oid, base_oid) AS (
     UNION ALL SELECT domain_oid, typbasetype FROM domains JOIN pg_type ON oid = base_oid AND typtype = 'd'
 ), base_types AS MATERIALIZED (
     SELECT jsonb_object_agg(domain_oid, base_oid) AS by_domain FROM domains JOIN pg_type ON oid = base_oid AND typtype <> 'd'
+), stored_columns AS NOT MATERIALIZED (
+    -- Before PostgreSQL 18, a generated column needs a dependency on a function or operator, which built-in ones do not get.
+    -- PostgreSQL 14 records it for the column, and later versions for the expression.
+    SELECT attrelid, attnum, attgenerated, atttypid, '"' || replace(attname, '"', '""') || '"' AS quoted_name
+    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'
+        AND (attgenerated = '' OR current_setting('server_version_num')::int >= 180000
+            OR EXISTS (SELECT FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+                AND (classid, objid, objsubid) IN (('pg_attrdef'::regclass, pg_attrdef.oid, 0), ('pg_class'::regclass, attrelid, attnum))))
 )
 SELECT c.oid::bigint, c.oid::regclass::text AS name, pg_get_userbyid(relowner) AS owner_name,
     ARRAY(SELECT json_build_object('name', attname, 'quoted_name', '"' || replace(attname, '"', '""') || '"',
@@ -23,10 +32,10 @@ SELECT c.oid::bigint, c.oid::regclass::text AS name, pg_get_userbyid(relowner) A
         WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
             AND (attgenerated = '' OR attgenerated = 's' AND current_setting('server_version_num')::int >= 180000)
         ORDER BY attnum) AS columns,
-    ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute
-        WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v' ORDER BY attnum) AS stored_column_names,
-    ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute
-        WHERE attrelid = c.oid AND NOT attisdropped AND attgenerated = 's' ORDER BY attnum) AS generated_column_names,
+    ARRAY(SELECT quoted_name FROM stored_columns WHERE attrelid = c.oid ORDER BY attnum) AS stored_column_names,
+    ARRAY(SELECT quoted_name FROM stored_columns WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum) AS generated_column_names,
+    current_setting('server_version_num')::int < 180000
+        AND EXISTS (SELECT FROM stored_columns WHERE attrelid = c.oid AND atttypid = 'tsvector'::regtype) AS has_outdated_lexemes,
     NOT pg_has_role(relowner, current_user, 'MEMBER') AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
         AND EXISTS (SELECT FROM pg_event_trigger WHERE evtevent IN ('ddl_command_start', 'ddl_command_end')
             AND evtenabled IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END::"char")

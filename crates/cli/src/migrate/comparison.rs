@@ -27,6 +27,7 @@ pub fn join_messages(differences: &[Difference]) -> String {
 
 /// The transactions in which the source is read.
 pub enum SourceView<'a> {
+    /// For a migration that continues. Unpublished columns are not compared, because only the cutover makes them equal.
     Snapshot(&'a Snapshot),
     /// The caller must show that the source was not written meanwhile.
     Latest,
@@ -80,12 +81,12 @@ impl ExportChecksum {
     }
 }
 
-fn format_row_hash(columns: &str) -> String {
+pub fn format_row_hash(columns: &str) -> String {
     format!("md5(convert_to(ROW({columns})::text, 'UTF8'))")
 }
 
 /// A sum does not depend on the order of the rows.
-fn format_hash_sum(columns: &str) -> String {
+pub fn format_hash_sum(columns: &str) -> String {
     format!("coalesce(sum(('x' || {})::bit(64)::bigint), 0)", format_row_hash(columns))
 }
 
@@ -107,12 +108,19 @@ struct TableComparison<'a, 'b> {
 }
 
 impl TableComparison<'_, '_> {
+    fn skips_generated_columns(&self) -> bool {
+        self.table.has_unpublished_columns() && matches!(self.view, SourceView::Snapshot(_))
+    }
+
     /// Returns the summaries of the source and the target.
     async fn fetch_checksums(&self) -> Result<(String, String)> {
         let Self { migration, view, connection, table } = *self;
         if table.can_query() {
             // A restored child table can have its inherited columns in another order.
-            let hash_sum = format_hash_sum(&table.format_stored_columns());
+            let hash_sum = format_hash_sum(&match self.skips_generated_columns() {
+                true => table.format_published_columns(),
+                false => table.format_stored_columns(),
+            });
             let query = format!("SELECT format('%s rows, checksum %s', count(*), {hash_sum}) FROM ONLY {}", table.name);
             let (expected, rows) =
                 tokio::try_join!(view.query_table(migration, table, &query), connection.query_rows(&query, &[]))?;
@@ -176,6 +184,7 @@ impl TableComparison<'_, '_> {
         }
         let mut message = format!("{}: the source has {expected}; the target has {actual}", self.table.name);
         if self.table.has_generated_columns()
+            && !self.skips_generated_columns()
             && let Some(detail) = self.describe_generated_difference().await?
         {
             message += &format!("; {detail}");

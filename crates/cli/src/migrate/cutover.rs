@@ -7,7 +7,7 @@
 use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use waterline_migration::source::format_lsn;
 use waterline_migration::spool::Cursor;
@@ -22,6 +22,7 @@ use super::preparation::REMOVE_PROGRESS_SCHEMA;
 use super::report::OBJECT_NOT_IN_PREREQUISITE_STATE;
 use super::snapshot::release_snapshots;
 use super::state::{COMMAND_LOCK, CUTOVER_FILE, Migration, PLAN_FILE};
+use super::unpublished_columns::replace_differing_rows;
 use super::verify::verify_rewritten_tables;
 use super::worker::{ApplyGuard, start_worker, stop_worker};
 use super::write_lock::{OPEN_WRITERS_QUERY, WriteLock, create_write_error};
@@ -116,22 +117,24 @@ async fn require_no_changes(migration: &Migration, guard: &ApplyGuard<'_>, curso
     Ok(end_lsn)
 }
 
-/// Fails if the target has computed another value than the source for a generated column that the stream lacks.
+/// Stores the source's values of the generated columns that the stream lacks, where the target has computed others.
 /// The cutover's last check shows that the source has not changed since `cursor`.
-async fn verify_unpublished_columns(migration: &Migration, guard: &ApplyGuard<'_>, cursor: Cursor) -> Result<()> {
+async fn copy_unpublished_columns(migration: &Migration, guard: &ApplyGuard<'_>, cursor: Cursor) -> Result<()> {
     let tables = migration.plan.tables.iter().filter(|table| table.has_unpublished_columns());
     if tables.clone().next().is_none() {
         return Ok(());
     }
     let connections = begin_transactions(migration, "pg_class").await?;
     let differences = compare_tables(migration, tables, &SourceView::Latest, &connections).await?;
-    if !differences.is_empty() {
+    drop(connections);
+    for Difference { table, message } in differences {
+        let connection = migration.target.open_connection().await?;
+        connection.execute_script("BEGIN").await?;
+        let result = replace_differing_rows(migration, &connection, table).await;
+        // If the copied rows included a change after `cursor`, the stream would apply it again.
         require_no_changes(migration, guard, cursor).await?;
-        bail!(PermanentError(format!(
-            "the target has computed other values of generated columns than the source, which cannot publish them \
-             before PostgreSQL 18; make the rows equal and run the cutover again:\n{}",
-            join_messages(&differences)
-        )));
+        result.with_context(|| format!("cannot copy the generated columns of {message}"))?;
+        connection.execute_script("COMMIT").await?;
     }
     Ok(())
 }
@@ -202,7 +205,7 @@ async fn cut_over_with_slot(migration: &Migration) -> Result<u64> {
     let (start_lsn, idle_timer) = (migration.source.emit_marker().await?, tokio::time::sleep(MIN_IDLE_DURATION));
     let cursor = guard.apply_until(start_lsn).await?;
     pause_if_enabled("cutover_after_catch_up");
-    verify_unpublished_columns(migration, &guard, cursor).await?;
+    copy_unpublished_columns(migration, &guard, cursor).await?;
     migration.retry_operation(async || refresh_materialized_views(migration).await).await?;
     pause_if_enabled("cutover_after_refresh");
     state.sequence_statements = UnpublishedState::fetch_state(migration).await?.sequence_statements;

@@ -14,6 +14,7 @@ mod start;
 mod state;
 mod status;
 mod trial_rows;
+mod unpublished_columns;
 mod verify;
 mod worker;
 mod write_lock;

@@ -128,19 +128,24 @@ fn list_table_warnings(table: &Table) -> impl Iterator<Item = Finding> {
     let effects = [
         (
             table.has_unpublished_columns(),
-            "which a source before PostgreSQL 18 cannot publish, so the target computes them for changed rows, \
-             and the cutover compares the whole table",
+            "stored generated columns, which a source before PostgreSQL 18 cannot publish, so the target computes them for changed rows, \
+             and the cutover scans the whole table to copy the values that differ",
         ),
         (
             table.has_triggering_read(),
-            "so its read fires an event trigger that the role cannot disable, and fails if that trigger raises an error \
+            "stored generated columns, so its read fires an event trigger that the role cannot disable, and fails if that trigger raises an error \
              or writes the table",
         ),
+        (
+            table.has_outdated_lexemes,
+            "a tsvector column that keeps the source's values, and PostgreSQL 18 stems some words differently; \
+             compute it again after the cutover, or searches miss those words",
+        ),
     ];
-    effects.into_iter().filter(|&(is_applicable, _)| is_applicable).map(|(_, effect)| Finding {
-        is_refusal: false,
-        message: format!("{} has stored generated columns, {effect}", table.name),
-    })
+    effects
+        .into_iter()
+        .filter(|&(is_applicable, _)| is_applicable)
+        .map(|(_, effect)| Finding { is_refusal: false, message: format!("{} has {effect}", table.name) })
 }
 
 /// Fails if anything is refused. Otherwise it adapts the plan's settings to the target.

@@ -4,11 +4,11 @@ use std::collections::HashSet;
 
 use anyhow::Result;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use waterline_migration::get_sqlstate;
 use waterline_migration::settings::{SourceSettings, quote_literal};
 use waterline_migration::source::wait_for_output;
 use waterline_migration::table::Table;
 use waterline_migration::target::{Connection, copy_from_bytes};
+use waterline_migration::{get_sqlstate, is_raised_by_plpgsql};
 
 use super::report::{Finding, RELATIONS_CLAUSE};
 use super::state::Migration;
@@ -19,8 +19,8 @@ const TRIAL_BYTES: usize = 1 << 20;
 const ACCESS_ERROR_CLASS: &str = "42";
 
 /// Returns them in the text format of COPY.
-async fn read_first_rows(migration: &Migration, table: &Table) -> Result<Vec<u8>> {
-    let query = format!("SELECT {} FROM ONLY {} LIMIT {TRIAL_ROW_COUNT}", table.format_stored_columns(), table.name);
+async fn read_first_rows(migration: &Migration, table: &Table, columns: &str) -> Result<Vec<u8>> {
+    let query = format!("SELECT {columns} FROM ONLY {} LIMIT {TRIAL_ROW_COUNT}", table.name);
     let mut producer = migration.source.spawn_script(&format!(
         "BEGIN; SET lc_monetary = {}; {}",
         quote_literal(migration.plan.settings.get_transfer_locale()),
@@ -40,6 +40,7 @@ async fn read_first_rows(migration: &Migration, table: &Table) -> Result<Vec<u8>
 }
 
 /// Returns a refusal for each table whose functions lack a privilege or an object. `connection` keeps no row.
+/// RAISE can give any SQLSTATE to a failed lookup in an empty table, so its error is only a warning.
 pub async fn try_first_rows(
     migration: &Migration,
     settings: &SourceSettings,
@@ -51,9 +52,11 @@ pub async fn try_first_rows(
     let needs_trial = |table: &&Table| calling_oids.contains(&table.oid) && !table.has_triggering_read();
     let mut findings = Vec::new();
     for table in migration.plan.tables.iter().filter(needs_trial) {
+        // As in the stream, the target computes the unpublished columns.
+        let columns = table.format_published_columns();
         let (statement, rows) =
-            (table.format_copy_statement(&table.format_stored_columns()), read_first_rows(migration, table).await?);
-        let script = settings.format_write_script(table, table.has_generated_columns());
+            (table.format_copy_statement(&columns), read_first_rows(migration, table, &columns).await?);
+        let script = settings.format_write_script(table, table.has_published_generated_columns());
         connection.execute_script(&format!("BEGIN; {script}")).await?;
         let result =
             connection.run_monitored(async |client| copy_from_bytes(client, &statement, rows.into()).await).await;
@@ -68,7 +71,7 @@ pub async fn try_first_rows(
                 table.owner_name,
                 cause.trim_start_matches("ERROR: ")
             );
-            findings.push(Finding { is_refusal: true, message });
+            findings.push(Finding { is_refusal: !is_raised_by_plpgsql(&error), message });
         }
     }
     Ok(findings)

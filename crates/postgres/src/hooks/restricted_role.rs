@@ -130,7 +130,7 @@ unsafe extern "C-unwind" fn run_utility(
         || call_guarded!(hook(plan, text, is_read_only, context, parameters, environment, destination, completion));
     let statement_type = (*(*plan).utilityStmt).type_;
     let can_supply_values = matches!(statement_type, NodeTag::T_CopyStmt | NodeTag::T_ExplainStmt);
-    let _suspension = can_supply_values.then(|| SuspendedGeneration::suspend_generation());
+    let _suspension = can_supply_values.then(|| SuspendedGeneration::suspend_generation((*plan).utilityStmt));
     match statement_type {
         NodeTag::T_CopyStmt | NodeTag::T_TruncateStmt => run_restricted(run_statement),
         _ => run_statement(),
