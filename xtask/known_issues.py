@@ -45,7 +45,7 @@ def render_list(repository_directory: Path) -> str:
             link = f"[`{path.stem.removeprefix('test_')}`]({path.relative_to(repository_directory)})"
             lines[category].add(f"- {link}: {description}\n")
     return "".join(
-        f"\n### {heading}\n\n" + ("".join(sorted(lines[category])) or "None is known.\n")
+        f"\n### {heading}\n\n" + ("".join(sorted(lines[category])) or "No test shows one.\n")
         for category, heading in HEADINGS.items()
     )
 

@@ -4,8 +4,12 @@ Models that tested the core, the connectors and the operator's tools reported th
 
 | Lead | Evidence |
 |---|---|
-| A contended UPDATE of 27,000 rows took 156 s without faults, and a DELETE of 9,000 rows 175 s | Seen in the check of the promises, on a development build at a load average of up to 260. Untraced |
-| Compute nodes without a fault were fenced three times, which failed 93 transactions | The same runs. Starvation is likely and unproven |
+| A contended UPDATE of 27,000 rows took 156 s without faults, and a DELETE of 9,000 rows 175 s | No hang. Each row that another transaction has changed costs three sequential requests: an UPDATE of 8,994 rows sent 27,001, and 14 without contention |
+| Compute nodes without a fault were fenced in the check of the promises | The checker's proxies were starved: they spent 38.8 of 40 s in the run queue. Without them, no failover failed a transaction |
+| One of 30 dumps of a slot's snapshot beside a loop of REINDEX CONCURRENTLY omitted the index, and seven failed | It fits the exception in `remote_reindex_removes_index_from_dump` for a dump that starts after the wait. Not compared with PostgreSQL |
+| psycopg pipelines under cancellation sometimes raised "cannot exit pipeline mode while busy" | Seen on 36170240. Not compared with PostgreSQL |
+| The query server answers some FULL JOINs with LATERAL that PostgreSQL refuses | 15 of 1,563 generated queries |
+| A repeated cutover may fail if a table's owner lacks SELECT | Read, not run |
 | A configuration file that a node cannot read revokes no token | No bug, by reading `revoke_absent_tokens`; not run. The node cannot know which tokens the file has, and revoking all would turn a missing file into an outage. It keeps the previous values, logs a warning and sets `waterline_config_invalid`, as docs/operations/operations.md says of an invalid file |
 | A resumable index build delays the collection of every table's files, which `waterline purge` does not mention | An omission in that message and in docs/internals/tiering.md, which name only pins and scans; read, not run. The job has a lease, which collection must not pass. An idle job ends after `max_purge_delay_seconds` |
 

@@ -38,7 +38,7 @@ def test_unused_exception_is_an_error(tmp_path):
 def test_known_issue_is_listed_once_in_its_category(tmp_path):
     source = 'REASON = "hang: It waits."\nA = pytest.mark.xfail(reason=REASON)\nB = pytest.mark.xfail(reason=REASON)'
     write_files(tmp_path, {"tests/log/test_stall.py": source})
-    expected = "### Hangs\n\n- [`stall`](tests/log/test_stall.py): It waits.\n\n### Other\n\nNone is known.\n"
+    expected = "### Hangs\n\n- [`stall`](tests/log/test_stall.py): It waits.\n\n### Other\n\nNo test shows one.\n"
     assert render_list(tmp_path).endswith(expected)
 
 
