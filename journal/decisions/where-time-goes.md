@@ -1,7 +1,7 @@
 # Where the time goes
 
 **Size.** The main job is 40,000 transactions a second from 5,000 connections on 60 TB, on separate machines. Only one virtual machine of 32 AMD EPYC cores was available, so
-this is that rate and those connections on 4 million orders, with every role and the clients on that machine. It says nothing about a real network or about a slow machine among many.
+this is that rate and those connections on 4 million orders, with 8 analysts instead of 50, and with every role and the clients on that machine. It says nothing about a real network or about a slow machine among many.
 
 **Method.** A release build of 36170240 with two compute nodes, three log nodes, three page servers and 30 ms added to each object store request. Customers and products were resident.
 The history was evicted before the columns "Daily peak" and "Returns". The columns ran in order, **once each**, for 45, 20, 20, 20, 12 and 12 s after a warm-up of 5 to 15 s. Identical
