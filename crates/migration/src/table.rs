@@ -102,8 +102,8 @@ pub struct Table {
     /// Those that pgoutput sends.
     pub columns: Vec<Column>,
     /// The quoted names of the columns whose values the target gets from the source. Before PostgreSQL 18, `columns` lacks the
-    /// generated ones, and these lack the generated ones that call only built-in functions. The target computes those, because
-    /// results such as stems differ between versions, and its queries must match them.
+    /// generated ones, and these lack the text search values of built-in functions that no foreign key uses. The target computes
+    /// those, because stems differ between versions, and its queries must match them.
     #[serde(default)]
     pub stored_column_names: Vec<String>,
     /// Those of `stored_column_names` that are generated.

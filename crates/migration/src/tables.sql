@@ -4,13 +4,17 @@ WITH RECURSIVE domains (domain_oid, base_oid) AS (
 ), base_types AS MATERIALIZED (
     SELECT jsonb_object_agg(domain_oid, base_oid) AS by_domain FROM domains JOIN pg_type ON oid = base_oid AND typtype <> 'd'
 ), stored_columns AS NOT MATERIALIZED (
-    -- Before PostgreSQL 18, a generated column needs a dependency on a function or operator, which built-in ones do not get.
-    -- PostgreSQL 14 records it for the column, and later versions for the expression.
+    -- Omits the columns that the target computes: before PostgreSQL 18, text search values of built-in functions that no foreign key uses.
+    -- Built-in functions and operators get no dependency. PostgreSQL 14 records one for the column, and later versions for the expression.
     SELECT attrelid, attnum, attgenerated, atttypid, '"' || replace(attname, '"', '""') || '"' AS quoted_name
     FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
     WHERE attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'
-        AND (attgenerated = '' OR current_setting('server_version_num')::int >= 180000
-            OR EXISTS (SELECT FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+        AND NOT (attgenerated = 's' AND current_setting('server_version_num')::int < 180000
+            AND coalesce((SELECT by_domain ->> atttypid::text FROM base_types)::oid, atttypid)
+                = ANY ('{tsvector, tsquery, tsvector[], tsquery[]}'::regtype[]::oid[])
+            AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f'
+                AND (conrelid = attrelid AND attnum = ANY (conkey) OR confrelid = attrelid AND attnum = ANY (confkey)))
+            AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
                 AND (classid, objid, objsubid) IN (('pg_attrdef'::regclass, pg_attrdef.oid, 0), ('pg_class'::regclass, attrelid, attnum))))
 )
 SELECT c.oid::bigint, c.oid::regclass::text AS name, pg_get_userbyid(relowner) AS owner_name,

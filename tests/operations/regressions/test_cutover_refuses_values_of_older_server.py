@@ -13,7 +13,7 @@ from harness.stock_postgres import run_stock_postgres
 OLDER_BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 SCHEMA = """CREATE TABLE posts (id int PRIMARY KEY, body text, view_count int DEFAULT 0,
     words tsvector GENERATED ALWAYS AS (to_tsvector('english', body)) STORED)"""
-# The source's values of `balance` are copied, because a function of the user computes them. Their scale differs.
+# The scale of `balance` differs between the versions.
 LOAN_SCHEMA = """
 CREATE FUNCTION compound(rate numeric, years numeric) RETURNS numeric IMMUTABLE RETURN (1 + rate) ^ years;
 CREATE TABLE loans (id int PRIMARY KEY, rate numeric DEFAULT 9.5, years numeric DEFAULT 3, fee money,
