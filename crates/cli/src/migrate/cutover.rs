@@ -133,8 +133,9 @@ async fn copy_unpublished_columns(migration: &Migration, guard: &ApplyGuard<'_>,
         let result = replace_differing_rows(migration, &connection, table).await;
         // If the copied rows included a change after `cursor`, the stream would apply it again.
         require_no_changes(migration, guard, cursor).await?;
-        result.with_context(|| format!("cannot copy the generated columns of {message}"))?;
-        connection.execute_script("COMMIT").await?;
+        let describe_failure = || format!("cannot copy the generated columns of {message}");
+        result.with_context(describe_failure)?;
+        connection.execute_script("COMMIT").await.with_context(describe_failure)?;
     }
     Ok(())
 }
