@@ -8,5 +8,5 @@
   - A commit that waits for fresh evidence that tiering works. An outage can still begin between that evidence and the fold.
   - An acknowledgement that waits for the fold. The commit is visible by then, so other sessions' reads fail all the same.
   - Refusing every commit above the page servers' free disk. Those work today while tiering does.
-- **Cost:** A read that misses the cache of intents, 1/32 of the memory, fetches about 1 MiB. Four fetches run at a time. The commit's tables are not resident until the fold, so their evicted rows are cold.
+- **Cost:** A read that misses the cache of intents, 1/32 of the memory, fetches about 1 MiB. Four fetches run at a time. The commit's tables are not resident until the fold, so their evicted rows are cold. In single runs, a scan of another table took 0.5 to 0.95 s instead of 0.03 while 80 sessions read the skipped one, and an index scan 2.4 s instead of 0.4 when the other replica had stored the commit.
 - **Tests:** `tests/pageserver/regressions/test_large_commit_in_outage_is_unreadable.py`, and the model test in `crates/pageserver/tests/store`, which used to expect the error and now compares the rows.

@@ -10,6 +10,8 @@ Models that tested the core, the connectors and the operator's tools reported th
 | psycopg pipelines under cancellation sometimes raised "cannot exit pipeline mode while busy" | Seen on 36170240. Not compared with PostgreSQL |
 | The query server answers some FULL JOINs with LATERAL that PostgreSQL refuses | 15 of 1,563 generated queries |
 | A repeated cutover may fail if a table's owner lacks SELECT | Read, not run |
+| A page server opens a log connection for each fetch of a skipped commit's rows, so sustained cache misses could exhaust ephemeral ports | Read, not run |
+| With a falsely IMMUTABLE index function that reads its own table, ALTER TYPE leaves an index that `verify` reports, and an unrelated upsert during it gives XX001 | Seen on ca48bc25. Stock PostgreSQL dropped the connection in the second case |
 | A configuration file that a node cannot read revokes no token | No bug, by reading `revoke_absent_tokens`; not run. The node cannot know which tokens the file has, and revoking all would turn a missing file into an outage. It keeps the previous values, logs a warning and sets `waterline_config_invalid`, as docs/operations/operations.md says of an invalid file |
 | A resumable index build delays the collection of every table's files, which `waterline purge` does not mention | An omission in that message and in docs/internals/tiering.md, which name only pins and scans; read, not run. The job has a lease, which collection must not pass. An idle job ends after `max_purge_delay_seconds` |
 

@@ -1,0 +1,54 @@
+"""A cursor whose DECLARE has succeeded is no refused statement, even if the client has not fetched from it."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from harness import Cluster
+from harness.wire import WireClient, build_query
+from sessions.regressions.test_pipeline_runs_after_refused_set_role import suspend_catalog_lease
+from sessions.test_refused_batches import run_batch, summarize_reply
+
+SCHEMA = """CREATE FUNCTION count_rows(table_name text) RETURNS bigint LANGUAGE plpgsql AS $$
+    DECLARE row_count bigint;
+    BEGIN EXECUTE 'SELECT count(*) FROM ' || table_name INTO row_count; RETURN row_count; END $$"""
+DECLARATIONS = {
+    "SET in the same message": "SET work_mem = '8MB'; DECLARE items CURSOR FOR VALUES (1), (2)",
+    "dynamic SQL": "DECLARE items CURSOR FOR SELECT count_rows('pg_am') FROM generate_series(1, 2)",
+}
+REASON = (
+    "other: After an outage has failed a query in a block with an unfetched cursor, ROLLBACK TO or COMMIT leads to"
+    " FATAL 40001 if the cursor's DECLARE shared its message with a SET, or its query runs dynamic SQL."
+)
+
+
+def check_sessions_continue(cluster: Cluster, should_fetch_first_row: bool) -> None:
+    cluster.query(SCHEMA)
+    with ExitStack() as stack:
+        clients = {name: stack.enter_context(WireClient(cluster.get_postgres_url())) for name in DECLARATIONS}
+        for name, client in clients.items():
+            client.log_in()
+            run_batch(client, build_query("BEGIN"))
+            assert run_batch(client, build_query(DECLARATIONS[name]))[-2:] == ["DECLARE CURSOR", "T"]
+            if should_fetch_first_row:
+                run_batch(client, build_query("FETCH items"))
+            run_batch(client, build_query("SAVEPOINT first; SET statement_timeout = 500"))
+        with suspend_catalog_lease(cluster):
+            for client in clients.values():
+                client.socket.sendall(build_query("SELECT now()"))
+            for client in clients.values():
+                assert summarize_reply(client.read_until()) == ["57014", "E"]
+        replies = {}
+        for name, client in clients.items():
+            assert run_batch(client, build_query("ROLLBACK TO first")) == ["ROLLBACK", "T"]
+            replies[name] = run_batch(client, build_query("FETCH items"))[-2:]
+        assert replies == {name: ["FETCH 1", "T"] for name in DECLARATIONS}
+
+
+@pytest.mark.xfail(reason=REASON, strict=False)
+def test_unfetched_cursor_keeps_session(start_cluster) -> None:
+    check_sessions_continue(start_cluster(computes=1), should_fetch_first_row=False)
+
+
+def test_fetched_cursor_control(start_cluster) -> None:
+    check_sessions_continue(start_cluster(computes=1), should_fetch_first_row=True)
