@@ -66,3 +66,81 @@ These costs are not excluded:
 
 The reports' 7% is no evidence of a gain, because DuckDB on local files, which runs no code of Waterline, took 13% less time in the same
 runs. This comparison does not measure DDL, loads or migrations either, and it recorded no latencies of the order workload.
+
+## Up to ca48bc25
+
+Release installs of 39505730 and ca48bc25, 184 commits later, were compared by the method of the previous section, again on a virtual
+machine of 32 AMD EPYC cores. In every run the invariants held, and every report was offloaded and matched DuckDB. The table has all runs,
+in order.
+
+| Form, clients | 39505730 | ca48bc25 | Ratio |
+|---|---|---|---|
+| Function, 1 | 576, 570, 482 | 565, 533, 465 | 0.94 |
+| Function, 128 | 41,341, 43,162, 29,570 | 39,742, 21,511, 32,834 | 0.79 |
+| Function, 512 | 65,623, 68,735, 61,122 | 63,257, 46,330, 53,884 | 0.82 |
+| Function, p99 limit | 55,602, 48,259, 33,823 | 44,051, 39,559, 37,798 | 0.82 |
+| Interactive, 1 | 360, 416, 387 | 357, 342, 341 | 0.88 |
+| Interactive, 128 | 20,370, 19,961, 13,464 | 19,621, 11,531, 16,983 | 0.85 |
+| Interactive, 512 | 27,200, 14,446, 20,886 | 24,361, 21,785, 22,317 | 1.07 |
+| Interactive, p99 limit | 23,204, 10,934, 11,611 | 20,549, 15,307, 12,287 | 1.32 |
+| Read, 1 | 3,244, 3,062, 2,777 | 3,125, 3,018, 3,150 | 1.02 |
+| Read, 128 | 151,893, 177,983, 140,750 | 151,231, 132,870, 163,720 | 1.00 |
+| Read, 512 | 443,165, 459,373, 363,207 | 472,135, 381,239, 364,885 | 0.86 |
+| Five reports, total ms | 100, 96, 102 | 108, 108, 97 | 1.08 |
+| Five reports in DuckDB on local files, total ms | 197, 200, 204 | 212, 209, 193 | 1.04 |
+| Time that the CPUs waited for the host, s | 6, 69, 181 | 8, 139, 122 | 1.77 |
+
+No cost and no gain is established. The ranges overlap in every row but the interactive form with one client. The host disturbed four of the
+six runs, two of each commit, so the medians are unreliable. The waits are totals of a run, and cannot be assigned to a row.
+Only the first pair was undisturbed. In it ca48bc25 was slower in 10 of the 11 rates: by at most 4% in seven, by 10 and 11% in the
+interactive form with 512 clients and at the p99 limit, and by 21% in the function form at the p99 limit.
+
+These costs are not excluded:
+
+- The function form with 512 clients was slower in all three pairs, by 4, 33 and 12%, and its median is below the range of 39505730. In the
+  third pair ca48bc25 was slower although it waited less for the host.
+- The function form's median is 18% lower at the p99 limit. The first pair's 21% is one step of the search: 39505730 met the limit at 85% of
+  its highest closed-loop rate, and ca48bc25 only at 70%. In the other two pairs ca48bc25 met it at the higher percentage.
+- The interactive form's median with one client is 12% lower, and every run of ca48bc25 was slower than every run of 39505730. That does not
+  establish a cost: the ranges are 1% apart, and each figure rests on about 140 sampled transactions, for a standard error near 8%. The
+  function form with one client was also slower in all three pairs, by 2 to 6%.
+- With 128 clients the medians are 21% lower in the function form and 15% lower in the interactive form, and with 512 clients that of reads
+  is 14% lower. In both disturbed pairs, the slower run in these three rows is the one that waited longer. The undisturbed pair gave 0.96,
+  0.96 and 1.07.
+- The reports took 8% longer, and their median is above the range of 39505730. DuckDB on local files took 4% longer in the same runs.
+
+The interactive form's 1.32 at the p99 limit is no evidence of a gain: the runs of 39505730 alone differ by a factor of 2.1.
+
+## The three comparisons together
+
+The first three columns of figures are the ratios of the medians. Above 1 is faster, except for the reports.
+
+| Form, clients | 1e29d996 | 9333af12 | ca48bc25 | Pairs in which the later commit was slower |
+|---|---|---|---|---|
+| Function, 1 | 0.99 | 0.80 | 0.94 | 6 of 9 |
+| Function, 128 | 0.92 | 1.12 | 0.79 | 4 of 9 |
+| Function, 512 | 0.88 | 0.96 | 0.82 | 7 of 9 |
+| Function, p99 limit | not measured | 0.84 | 0.82 | 4 of 6 |
+| Interactive, 1 | 1.09 | 1.04 | 0.88 | 5 of 9 |
+| Interactive, 128 | 1.00 | 1.01 | 0.85 | 6 of 9 |
+| Interactive, 512 | 1.10 | 1.01 | 1.07 | 2 of 9 |
+| Interactive, p99 limit | not measured | 1.01 | 1.32 | 3 of 6 |
+| Read, 1 | 1.06 | 1.02 | 1.02 | 4 of 9 |
+| Read, 128 | 1.06 | 1.01 | 1.00 | 4 of 9 |
+| Read, 512 | 0.95 | 0.96 | 0.86 | 5 of 9 |
+| Five reports, total ms | 1.05 | 0.93 | 1.08 | 5 of 9 |
+
+They suggest that the fixes cost the function form about 4 to 8% of its highest rate. With 512 clients its median was lower in all three
+comparisons. The median ratio of the nine pairs is 0.92, and that of the five pairs in which neither run waited over 40 s for the host is
+0.96 (0.86 to 1.00). Its rate at the p99 limit, which is the goal's measure, may have lost more: it was 16 and 18% lower, or about one step
+of the search.
+
+Neither cost is established. The later commit always ran second, and it waited longer for the host in seven of the nine pairs, including six
+of the seven in which it was slower. The interactive form with 512 clients was faster in seven of the same nine pairs.
+
+The medians of the function form with one client and of reads with 512 clients were also lower all three times, but the pairs are split. No
+other row shows a consistent cost. The interactive form with one client was slower only in the last comparison, so a cost there would come
+from the 68 commits after 9333af12.
+
+To resolve a difference of 5%, repeat the function form with more and longer runs, in random order, on a host without other tenants, and with
+smaller steps in the search. None of the comparisons measures DDL, loads or migrations.
