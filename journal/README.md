@@ -277,6 +277,8 @@
 - [cutover_misses_write_after_last_check](bugs/cutover_misses_write_after_last_check.md)
 - [A cutover refreshes materialized views in UTC](bugs/cutover_refreshes_views_in_utc.md)
 - [cutover_refuses_values_of_older_server](bugs/cutover_refuses_values_of_older_server.md)
+- [cutover_refuses_xml_beside_generated_column](bugs/cutover_refuses_xml_beside_generated_column.md)
+- [cutover_repair_exceeds_log_budget](bugs/cutover_repair_exceeds_log_budget.md)
 - [cutover_revokes_column_privileges](bugs/cutover_revokes_column_privileges.md)
 - [Rows after a duplicate key made a sequence cycle](bugs/cycle_follows_duplicate.md)
 - [A damaged version field in a checkpoint kept the cluster from starting](bugs/damaged_checkpoint_header.md)
@@ -527,6 +529,7 @@
 - [A migration changes amounts of `money`](bugs/migration_changes_money_scale.md)
 - [migration_copies_operator_time_zone](bugs/migration_copies_operator_time_zone.md)
 - [A migration gives the target LC_CTYPE C](bugs/migration_drops_character_classification.md)
+- [migration_drops_xml_declaration](bugs/migration_drops_xml_declaration.md)
 - [A migration computes index keys and generated columns in UTC](bugs/migration_evaluates_expressions_in_utc.md)
 - [A migration fails after a rotation of `cluster_secret`](bugs/migration_fails_after_secret_rotation.md)
 - [A migration fails on hash partitions by an enum](bugs/migration_fails_on_enum_hash_partitions.md)
@@ -542,6 +545,7 @@
 - [A migration publishes its own tables, and invalidates a partition's check](bugs/migration_known_differences.md)
 - [migration_logs_secret_settings](bugs/migration_logs_secret_settings.md)
 - [migration_prefers_owner_search_path](bugs/migration_prefers_owner_search_path.md)
+- [migration_recomputes_referenced_generated_column](bugs/migration_recomputes_referenced_generated_column.md)
 - [A migration refuses a source with a newer minor version](bugs/migration_refuses_patched_source.md)
 - [A migration rejects a compute certificate for a public host name](bugs/migration_rejects_public_host_name.md)
 - [A migration's report executes the contents of a string](bugs/migration_report_executes_string_contents.md)
@@ -901,6 +905,7 @@
 - [unclaimed_provisional_locks_become_permanent](bugs/unclaimed_provisional_locks_become_permanent.md)
 - [An uncommitted GRANT failed another node's CREATE INDEX, REINDEX, ANALYZE, COMMENT and CREATE STATISTICS](bugs/uncommitted_grant_fails_remote_ddl.md)
 - [An undone nextval left is_called set](bugs/undone_nextval_appears_called.md)
+- [unfetched_cursor_ends_session](bugs/unfetched_cursor_ends_session.md)
 - [An unfinished load escapes the purge](bugs/unfinished_load_escapes_purge.md)
 - [union_without_columns_returns_row](bugs/union_without_columns_returns_row.md)
 - [unique_column_update_false_deadlock](bugs/unique_column_update_false_deadlock.md)

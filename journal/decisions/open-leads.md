@@ -22,3 +22,7 @@ The checker of the promises that is kept outside this repository needs three, or
 - A register's versions must continue across phases. Otherwise it reports `stale_definition` and `value_returned_twice`.
 - A `get_changes` call that cannot advance its slot returns its changes with a warning, and the next call may repeat them.
 - A slot is invalidated only at the first truncation after an outage, so the check must wait for that.
+
+With these, seeds 73019, 94117, 94118 and 94119 passed on ca48bc25: 404,000 operations under 156 faults, one run after an upgrade from 39505730 under load. Seed 73019 ran for 120 s
+instead of 240, with a timeout of 40 s on bulk statements, so that no bulk UPDATE of it committed; two other runs had no such timeout. It also did not search the current files inside
+packs for purged values, which the other three did.
