@@ -93,9 +93,11 @@ class Migration:
 
 
 @contextmanager
-def create_migration(cluster: Cluster, server_url: str, database: str, state_directory: Path) -> Iterator[Migration]:
+def create_migration(
+    cluster: Cluster, server_url: str, database: str, state_directory: Path, options: str = ""
+) -> Iterator[Migration]:
     """Creates the empty source `database` on a server of `run_stock_postgres`. Aborts an unfinished migration."""
-    fetch_rows(server_url, f"CREATE DATABASE {database}")
+    fetch_rows(server_url, f"CREATE DATABASE {database} {options}")
     migration = Migration(cluster, server_url.replace("/postgres?", f"/{database}?"), database, state_directory)
     try:
         yield migration

@@ -11,6 +11,7 @@ mod statements;
 pub mod table;
 pub mod target;
 pub mod tls;
+pub mod xml;
 
 /// The SQLSTATE classes of errors that a retry can overcome.
 const TRANSIENT_ERROR_CLASSES: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];

@@ -17,6 +17,8 @@ use crate::SESSION_OPTIONS;
 /// The parameter exists since PostgreSQL 17. The statement prints nothing.
 pub const DISABLE_TRANSACTION_TIMEOUT: &str =
     "SELECT count(set_config(name, '0', false)) FROM pg_settings WHERE name = 'transaction_timeout' \\gset\n";
+/// For recursive queries of the catalogs, whose cost the planner overestimates.
+pub const DISABLE_JIT: &str = "SET jit = off;";
 /// The URL's own parameters follow these, and so override them.
 const DEFAULT_PARAMETERS: &str = "connect_timeout=10&keepalives_idle=10&keepalives_interval=5&keepalives_count=10&application_name=waterline_migrate";
 const RESTRICT_KEY: &str = "waterline";

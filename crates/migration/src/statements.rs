@@ -9,8 +9,9 @@ use tokio_postgres::types::ToSql;
 use crate::PermanentError;
 use crate::pgoutput::{Row, Value};
 use crate::settings::SourceSettings;
-use crate::table::Table;
+use crate::table::{Column, Table};
 use crate::target::copy_from_bytes;
+use crate::xml::XmlForm;
 
 /// The statistics date from the copy, so the planner would scan a table that has grown since in every batch.
 const KEYED_PLAN_SETTINGS: &str =
@@ -139,12 +140,19 @@ impl TableWrites {
     fn format_keyless_search(&self, deleted_rows: &str) -> String {
         // Text tells 1.0 from 1.00, matches nulls, and exists for types without equality.
         let Table { name, columns, .. } = &*self.table;
-        let stored = Vec::from_iter(columns.iter().map(|column| format!("stored.{}", column.quoted_name))).join(", ");
-        let values =
-            columns.iter().enumerate().map(|(index, column)| column.format_input(&format!("deleted.c{index}")));
+        let normalize_value =
+            |column: &Column, value: String| self.table.format_value(&column.quoted_name, &value, XmlForm::Normalized);
+        let values = columns.iter().map(|column| normalize_value(column, format!("stored.{}", column.quoted_name)));
+        let stored = Vec::from_iter(values).join(", ");
+        let values = columns
+            .iter()
+            .enumerate()
+            .map(|(index, column)| normalize_value(column, column.format_input(&format!("deleted.c{index}"))));
         let deleted = Vec::from_iter(values).join(", ");
         format!(
-            "WITH deleted_rows AS MATERIALIZED (SELECT number, ROW({deleted})::text COLLATE \"C\" AS row_text FROM {deleted_rows})
+            "WITH deleted_rows AS MATERIALIZED (
+                SELECT sum(number) AS number, ROW({deleted})::text COLLATE \"C\" AS row_text FROM {deleted_rows} GROUP BY 2
+            )
             SELECT row_id::text FROM (
                 SELECT row_id, number, row_number() OVER (PARTITION BY row_text) AS copy_number
                 FROM deleted_rows JOIN (

@@ -1,10 +1,13 @@
 //! The source's tables. A partition is a table of its own, and a partitioned table is none.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::settings::quote_literal;
-use crate::source::Source;
+use crate::source::{DISABLE_JIT, Source};
+use crate::xml::{XmlForm, XmlLayout, fetch_xml_columns};
 
 /// Lasts until the transaction ends, and has no effect if the role may set neither. `event_triggers` exists since PostgreSQL 17.
 const DISABLE_EVENT_TRIGGERS: &str = "DO $$ DECLARE setting text[]; BEGIN
@@ -18,7 +21,16 @@ const DISABLE_EVENT_TRIGGERS: &str = "DO $$ DECLARE setting text[]; BEGIN
 END $$;";
 
 pub async fn fetch_tables(source: &Source) -> Result<Vec<Table>> {
-    source.query_rows_after(&format!("BEGIN; {DISABLE_EVENT_TRIGGERS}"), include_str!("tables.sql")).await
+    let setup_script = format!("{DISABLE_JIT} BEGIN; {DISABLE_EVENT_TRIGGERS}");
+    let (mut tables, mut xml_columns) = tokio::try_join!(
+        source.query_rows_after::<Table>(&setup_script, include_str!("tables.sql")),
+        fetch_xml_columns(source)
+    )?;
+    for table in &mut tables {
+        table.xml_columns = xml_columns.remove(&table.oid).unwrap_or_default();
+        table.xml_columns.retain(|name, _| table.stored_column_names.contains(name));
+    }
+    Ok(tables)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -102,8 +114,8 @@ pub struct Table {
     /// Those that pgoutput sends.
     pub columns: Vec<Column>,
     /// The quoted names of the columns whose values the target gets from the source. Before PostgreSQL 18, `columns` lacks the
-    /// generated ones, and these lack the text search values of built-in functions that no foreign key uses. The target computes
-    /// those, because stems differ between versions, and its queries must match them.
+    /// generated ones, and these lack the text search values that depend only on their row and that no foreign key uses. The target
+    /// computes those, because stems differ between versions, and its queries must match them.
     #[serde(default)]
     pub stored_column_names: Vec<String>,
     /// Those of `stored_column_names` that are generated.
@@ -112,6 +124,9 @@ pub struct Table {
     /// Whether one of `stored_column_names` is a `tsvector` of a source before PostgreSQL 18.
     #[serde(default)]
     pub has_outdated_lexemes: bool,
+    /// Those of `stored_column_names` that contain `xml`.
+    #[serde(default)]
+    pub xml_columns: BTreeMap<String, XmlLayout>,
     /// Whether the DDL of [`Self::format_read_script`] would fire an event trigger that the migration's role cannot disable.
     #[serde(default)]
     pub fires_event_triggers: bool,
@@ -142,6 +157,33 @@ impl Table {
 
     pub fn has_published_generated_columns(&self) -> bool {
         self.has_generated_columns() && !self.has_unpublished_columns()
+    }
+
+    /// Whether the stream can leave other values than the source's, which the cutover must then copy again.
+    pub fn needs_cutover_comparison(&self) -> bool {
+        self.has_unpublished_columns() || !self.xml_columns.is_empty() && self.can_query()
+    }
+
+    /// Returns `value`, an expression with the type of the column `name`, and converts it to text if it contains `xml`.
+    /// A table that cannot be queried is copied through `xml_out` like the stream, so its values need no conversion.
+    pub fn format_value(&self, name: &str, value: &str, form: XmlForm) -> String {
+        let layout = self.xml_columns.get(name).filter(|_| self.can_query());
+        layout.map_or_else(|| value.to_owned(), |layout| layout.format_text(value, form))
+    }
+
+    /// Returns the arguments of a ROW constructor for the columns with the quoted `names`.
+    pub fn format_values(&self, names: impl IntoIterator<Item: AsRef<str>>, form: XmlForm) -> String {
+        Vec::from_iter(names.into_iter().map(|name| self.format_value(name.as_ref(), name.as_ref(), form))).join(", ")
+    }
+
+    pub fn format_published_values(&self, form: XmlForm) -> String {
+        self.format_values(self.columns.iter().map(|column| &column.quoted_name), form)
+    }
+
+    /// Returns the select list whose output in COPY is the exact input for [`Self::format_stored_columns`].
+    pub fn format_select_list(&self) -> String {
+        let format_item = |name: &String| format!("{} AS {name}", self.format_value(name, name, XmlForm::Exact));
+        Vec::from_iter(self.stored_column_names.iter().map(format_item)).join(", ")
     }
 
     pub fn format_published_columns(&self) -> String {

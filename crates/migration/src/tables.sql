@@ -3,19 +3,56 @@ WITH RECURSIVE domains (domain_oid, base_oid) AS (
     UNION ALL SELECT domain_oid, typbasetype FROM domains JOIN pg_type ON oid = base_oid AND typtype = 'd'
 ), base_types AS MATERIALIZED (
     SELECT jsonb_object_agg(domain_oid, base_oid) AS by_domain FROM domains JOIN pg_type ON oid = base_oid AND typtype <> 'd'
-), stored_columns AS NOT MATERIALIZED (
-    -- Omits the columns that the target computes: before PostgreSQL 18, text search values of built-in functions that no foreign key uses.
+), search_columns AS MATERIALIZED (
+    -- Before PostgreSQL 18, the generated text search values that no foreign key uses.
+    SELECT attrelid, attnum, pg_attrdef.oid AS expression_oid
+    FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attgenerated = 's' AND current_setting('server_version_num')::int < 180000
+        AND coalesce((SELECT by_domain ->> atttypid::text FROM base_types)::oid, atttypid)
+            = ANY ('{tsvector, tsquery, tsvector[], tsquery[]}'::regtype[]::oid[])
+        AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f'
+            AND (conrelid = attrelid AND attnum = ANY (conkey) OR confrelid = attrelid AND attnum = ANY (confkey)))
+), direct_calls AS MATERIALIZED (
     -- Built-in functions and operators get no dependency. PostgreSQL 14 records one for the column, and later versions for the expression.
-    SELECT attrelid, attnum, attgenerated, atttypid, '"' || replace(attname, '"', '""') || '"' AS quoted_name
-    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    SELECT attrelid, attnum, coalesce(oprcode::oid, refobjid) AS function_oid
+    FROM search_columns, LATERAL (VALUES ('pg_attrdef'::regclass, expression_oid, 0), ('pg_class', attrelid, attnum)) AS object (classid, objid, objsubid)
+    JOIN pg_depend USING (classid, objid, objsubid)
+    LEFT JOIN pg_operator ON (refclassid, refobjid) = ('pg_operator'::regclass, pg_operator.oid)
+    WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+), functions AS NOT MATERIALIZED (
+    SELECT pg_proc.oid, proname, provolatile, prokind, lanname, lower(substring(proname, '(\w+)\W*$')) COLLATE "C" AS last_word,
+        -- `body` lacks comments and strings, unless an escaped quote or a dollar quote makes their ends uncertain.
+        CASE WHEN lanname IN ('sql', 'plpgsql') AND pg_proc.oid >= 16384 THEN (
+            SELECT CASE WHEN code ~ '\\''|\$\w*\$' THEN code
+                ELSE regexp_replace(code, '("[^"]*")|--[^\n\r]*|/\*(?:[^*]|\*+[^*/])*\*+/|''[^'']*''', '\1 ', 'g') END
+            FROM lower(concat_ws(' ', pg_get_function_arguments(pg_proc.oid), pg_get_function_sqlbody(pg_proc.oid), prosrc)) AS code
+        ) END COLLATE "C" AS body
+    FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
+), reached_calls (root_oid, function_oid) AS (
+    -- No catalog has the calls of a body. So a name before a parenthesis stands for all functions of that name, and likewise an operator.
+    SELECT function_oid, function_oid FROM direct_calls
+    UNION SELECT root_oid, callee_oid FROM reached_calls JOIN functions AS caller ON caller.oid = function_oid, LATERAL (
+        SELECT oid FROM functions WHERE last_word IN (SELECT (regexp_matches(caller.body, '(\w+)(?:\W*")?\s*\(', 'g'))[1])
+        UNION ALL SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(caller.body, oprname) > 0) AS callees (callee_oid)
+    WHERE caller.body IS NOT NULL
+), stateful_functions (function_oid) AS MATERIALIZED (
+    -- Those that reach a function which may read a relation or the session's state. The CASE lists the ones that do not.
+    SELECT root_oid FROM reached_calls JOIN functions ON oid = function_oid WHERE NOT CASE
+        WHEN body IS NOT NULL THEN body !~ '\m(execute|show|user|(session|system)_user|current_\w+|localtime(stamp)?)\M'
+            AND NOT (body ~ '\m(from|table)\M' AND EXISTS (SELECT FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
+                AND relnamespace::regnamespace::text <> 'information_schema'
+                AND lower(substring(relname, '(\w+)\W*$')) IN (SELECT (regexp_matches(body, '\w+', 'g'))[1])))
+        -- These are STABLE only because they call a dictionary or a type's output function.
+        WHEN lanname IN ('c', 'internal') AND proname ~ '^(unaccent|array_to_string|concat(_ws)?|format|to_jsonb?|jsonb?_build_(array|object))$' THEN true
+        WHEN oid < 16384 THEN EXISTS (SELECT FROM pg_proc WHERE proname = functions.proname AND provolatile = 'i' AND oid < 16384)
+        ELSE lanname IN ('c', 'internal') AND prokind = 'f' AND provolatile = 'i' END
+), computed_columns AS MATERIALIZED (
+    SELECT attrelid, attnum FROM search_columns EXCEPT SELECT attrelid, attnum FROM direct_calls JOIN stateful_functions USING (function_oid)
+), stored_columns AS NOT MATERIALIZED (
+    -- Omits the columns that the target computes.
+    SELECT attrelid, attnum, attgenerated, atttypid, '"' || replace(attname, '"', '""') || '"' AS quoted_name FROM pg_attribute
     WHERE attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'
-        AND NOT (attgenerated = 's' AND current_setting('server_version_num')::int < 180000
-            AND coalesce((SELECT by_domain ->> atttypid::text FROM base_types)::oid, atttypid)
-                = ANY ('{tsvector, tsquery, tsvector[], tsquery[]}'::regtype[]::oid[])
-            AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f'
-                AND (conrelid = attrelid AND attnum = ANY (conkey) OR confrelid = attrelid AND attnum = ANY (confkey)))
-            AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
-                AND (classid, objid, objsubid) IN (('pg_attrdef'::regclass, pg_attrdef.oid, 0), ('pg_class'::regclass, attrelid, attnum))))
+        AND NOT (attgenerated = 's' AND (attrelid, attnum) IN (TABLE computed_columns))
 )
 SELECT c.oid::bigint, c.oid::regclass::text AS name, pg_get_userbyid(relowner) AS owner_name,
     ARRAY(SELECT json_build_object('name', attname, 'quoted_name', '"' || replace(attname, '"', '""') || '"',

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, CommandError
+from harness import Cluster
 from harness.migration import create_migration
 from harness.stock_postgres import run_stock_postgres
 
@@ -13,10 +13,6 @@ OLDER_BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 SCHEMA = """CREATE TABLE invoices (id int PRIMARY KEY, document xml, price numeric,
     total numeric GENERATED ALWAYS AS (price * 2) STORED)"""
 DECLARATION = '<?xml version="1.0" encoding="UTF-8"?>'
-REASON = (
-    "other: From a source before PostgreSQL 18, the cutover fails if a table has a stored generated column and an"
-    " `xml` value with a blank line after its declaration."
-)
 
 pytestmark = pytest.mark.skipif(
     not (OLDER_BIN_DIRECTORY / "postgres").exists(), reason=f"{OLDER_BIN_DIRECTORY} has no server"
@@ -35,12 +31,12 @@ def check_cutover(cluster: Cluster, server_url: str, state_directory: Path, newl
         document = DECLARATION + "\n" * newline_count + "<invoice/>"
         migration.query_source(f"{SCHEMA}; INSERT INTO invoices VALUES (1, '{document}', 5)")
         migration.start_migration()
+        migration.run_command("verify")
         migration.run_command("cutover")
         query = "SELECT id, total, xpath_exists('/invoice', document) FROM invoices"
         assert migration.query_target(query) == [(1, 10, True)]
 
 
-@pytest.mark.xfail(reason=REASON, raises=CommandError, strict=True)
 def test_blank_line_after_declaration(shared_cluster: Cluster, server_url: str, tmp_path: Path) -> None:
     check_cutover(shared_cluster, server_url, tmp_path, newline_count=2)
 

@@ -10,6 +10,7 @@ use tokio::sync::Mutex;
 use waterline_migration::source::wait_for_output;
 use waterline_migration::table::Table;
 use waterline_migration::target::Connection;
+use waterline_migration::xml::XmlForm;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::snapshot::{Snapshot, allow_retry_after_loss};
@@ -27,7 +28,8 @@ pub fn join_messages(differences: &[Difference]) -> String {
 
 /// The transactions in which the source is read.
 pub enum SourceView<'a> {
-    /// For a migration that continues. Unpublished columns are not compared, because only the cutover makes them equal.
+    /// For a migration that continues. Unpublished columns and the exact text of `xml` are not compared,
+    /// because only the cutover makes them equal.
     Snapshot(&'a Snapshot),
     /// The caller must show that the source was not written meanwhile.
     Latest,
@@ -112,14 +114,18 @@ impl TableComparison<'_, '_> {
         self.table.has_unpublished_columns() && matches!(self.view, SourceView::Snapshot(_))
     }
 
+    fn get_xml_form(&self) -> XmlForm {
+        if matches!(self.view, SourceView::Snapshot(_)) { XmlForm::Normalized } else { XmlForm::Exact }
+    }
+
     /// Returns the summaries of the source and the target.
     async fn fetch_checksums(&self) -> Result<(String, String)> {
         let Self { migration, view, connection, table } = *self;
         if table.can_query() {
             // A restored child table can have its inherited columns in another order.
             let hash_sum = format_hash_sum(&match self.skips_generated_columns() {
-                true => table.format_published_columns(),
-                false => table.format_stored_columns(),
+                true => table.format_published_values(self.get_xml_form()),
+                false => table.format_values(&table.stored_column_names, self.get_xml_form()),
             });
             let query = format!("SELECT format('%s rows, checksum %s', count(*), {hash_sum}) FROM ONLY {}", table.name);
             let (expected, rows) =
@@ -163,7 +169,8 @@ impl TableComparison<'_, '_> {
             key_names = Vec::from_iter(stored_column_names.iter().map(String::as_str));
             key_names.retain(|&name| generated_column_names.iter().all(|generated_name| generated_name != name));
         }
-        let (key, generated) = (key_names.join(", "), generated_column_names.join(", "));
+        let key = self.table.format_values(&key_names, XmlForm::Normalized);
+        let generated = self.table.format_values(generated_column_names, self.get_xml_form());
         let bucket = format!("left({}, 4)", format_row_hash(&key));
         let hash_sum = format_hash_sum(&format!("ROW({key}), {generated}"));
         let query = format!("SELECT {bucket} AS bucket, {hash_sum} AS checksum FROM ONLY {name} GROUP BY 1");
@@ -172,6 +179,7 @@ impl TableComparison<'_, '_> {
             "SELECT ROW({key})::text AS key, ROW({generated})::text AS value FROM ONLY {name} WHERE {bucket} = '{prefix}'"
         );
         Ok(self.find_differing_key(&query).await?.map(|(key_values, expected, actual)| {
+            let (key, generated) = (key_names.join(", "), generated_column_names.join(", "));
             format!("for ({key}) = {key_values}, ({generated}) is {expected} in the source and {actual} in the target")
         }))
     }

@@ -140,7 +140,7 @@ impl Copier<'_> {
 
     /// Starts to read the page range `task`, or all rows of a table that cannot be queried.
     fn spawn_reader(&self, table: &Table, copy: &TableCopy, task: i64) -> Result<Child> {
-        let (columns, first_page) = (table.format_stored_columns(), task * copy.task_page_count);
+        let (columns, first_page) = (table.format_select_list(), task * copy.task_page_count);
         let query = format!(
             "SELECT {columns} FROM ONLY {} WHERE ctid >= '({first_page},0)' AND ctid < '({},0)'",
             table.name,

@@ -117,10 +117,10 @@ async fn require_no_changes(migration: &Migration, guard: &ApplyGuard<'_>, curso
     Ok(end_lsn)
 }
 
-/// Stores the source's values of the generated columns that the stream lacks, where the target has computed others.
+/// Stores the source's values where the stream has left others: in the generated columns that it lacks, and in `xml`.
 /// The cutover's last check shows that the source has not changed since `cursor`.
 async fn copy_unpublished_columns(migration: &Migration, guard: &ApplyGuard<'_>, cursor: Cursor) -> Result<()> {
-    let tables = migration.plan.tables.iter().filter(|table| table.has_unpublished_columns());
+    let tables = migration.plan.tables.iter().filter(|table| table.needs_cutover_comparison());
     if tables.clone().next().is_none() {
         return Ok(());
     }
@@ -128,14 +128,10 @@ async fn copy_unpublished_columns(migration: &Migration, guard: &ApplyGuard<'_>,
     let differences = compare_tables(migration, tables, &SourceView::Latest, &connections).await?;
     drop(connections);
     for Difference { table, message } in differences {
-        let connection = migration.target.open_connection().await?;
-        connection.execute_script("BEGIN").await?;
-        let result = replace_differing_rows(migration, &connection, table).await;
         // If the copied rows included a change after `cursor`, the stream would apply it again.
-        require_no_changes(migration, guard, cursor).await?;
-        let describe_failure = || format!("cannot copy the generated columns of {message}");
-        result.with_context(describe_failure)?;
-        connection.execute_script("COMMIT").await.with_context(describe_failure)?;
+        let check_source = async || require_no_changes(migration, guard, cursor).await.map(drop);
+        let result = replace_differing_rows(migration, table, check_source).await;
+        result.with_context(|| format!("cannot copy the generated or xml values of {message}"))?;
     }
     Ok(())
 }

@@ -132,6 +132,14 @@ fn list_table_warnings(table: &Table) -> impl Iterator<Item = Finding> {
              and the cutover scans the whole table to copy the values that differ",
         ),
         (
+            !table.xml_columns.is_empty() && table.can_query(),
+            "xml values, whose declarations the source does not publish, so the cutover scans the whole table to copy the values that differ",
+        ),
+        (
+            !table.xml_columns.is_empty() && !table.can_query(),
+            "xml values, which lose a default declaration and a leading newline as in pg_dump, because the role cannot disable an event trigger",
+        ),
+        (
             table.has_triggering_read(),
             "stored generated columns, so its read fires an event trigger that the role cannot disable, and fails if that trigger raises an error \
              or writes the table",
