@@ -4,7 +4,6 @@
 """
 
 import itertools
-import os
 import random
 import re
 import threading
@@ -19,8 +18,8 @@ import pytest
 
 from harness import ENGINES, Cluster, CommandError, wait_until
 from harness.paths import WATERLINE_BINARY
+from upgrade.releases import OLD_BINARY, REQUIRES_OLD_BINARY
 
-OLD_BINARY = Path(os.environ.get("WATERLINE_OLD_BINARY", ""))
 TIMEOUT_SECONDS = 120
 COLD_ORDER_COUNT = 2000
 WRITER_COUNT = 4
@@ -43,7 +42,7 @@ BALANCE_QUERY = "SELECT (SELECT sum(refunded) FROM orders)::bigint, (SELECT coun
 PEEK_QUERY = """SELECT lsn::text, data FROM pg_logical_slot_peek_binary_changes(
     'events', NULL, 2000, 'proto_version', '1', 'publication_names', 'events')"""
 
-pytestmark = pytest.mark.skipif(not OLD_BINARY.is_file(), reason="WATERLINE_OLD_BINARY is not set")
+pytestmark = REQUIRES_OLD_BINARY
 Connection = psycopg.Connection
 
 

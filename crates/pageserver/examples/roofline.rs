@@ -90,7 +90,7 @@ fn measure_locks() {
             wait: LockWait::Always,
             accepts_hand_over: false,
             replaced_number: None,
-            min_lsn: Lsn::ZERO,
+            min_lsn: Lsn(1),
         }
     };
     let requests: Vec<Lock> = (0..PROBE_COUNT).map(build_request).collect();

@@ -60,10 +60,7 @@ impl Replayer {
         server.store.freeze_memory_table();
         server.store.record_attachments(&control);
         server.store.serve_shards(&shards, control.lsn);
-        server.update_locks(|locks| {
-            locks.set_cluster_version(control.version);
-            control.sessions.keys().for_each(|&session| locks.open_session(session));
-        });
+        server.update_locks(|locks| control.sessions.keys().for_each(|&session| locks.open_session(session)));
         let replayer = Self {
             server,
             intent_reader,
@@ -255,7 +252,6 @@ fn update_locks(locks: &mut Locks, lsn: Lsn, record: &Record, shards: &ShardSet)
         Record::Abort { transaction, .. } => locks.apply_abort(*transaction),
         Record::OpenSession { .. } => locks.open_session(waterline_types::SessionId(lsn.0)),
         Record::FenceSession(session) => locks.fence_session(*session),
-        Record::RaiseClusterVersion(version) => locks.set_cluster_version(*version),
         _ => {}
     }
 }

@@ -27,6 +27,8 @@ use crate::waits::WaitReports;
 const EVICT_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A build that supports this version raises `min_lsn` to the layout that routes the request, at any cluster version.
+const ROUTED_LSN_VERSION: u32 = 5;
 
 pub type Locks = LockTable<Responder<LockReply>>;
 
@@ -178,7 +180,8 @@ impl Server {
         self.execute_request(request);
     }
 
-    fn execute_request(self: &Arc<Self>, request: PageRequest) {
+    fn execute_request(self: &Arc<Self>, mut request: PageRequest) {
+        exempt_earlier_release(&mut request);
         match request {
             PageRequest::Read(read, responder) => {
                 let reads = read.keys.iter().map(|key| PointRead { table: read.table, key, returns_row: true });
@@ -350,6 +353,19 @@ impl Server {
         // Loads the catalog again, which continues after the timeout.
         let _ = tokio::time::timeout(RELOAD_TIMEOUT, self.resident_loader.request_catalog_load()).await;
         Ok(())
+    }
+}
+
+/// Makes a request whose `min_lsn` need not cover its layout pass the lock table's comparison with the shards' epochs.
+/// Must run after that position has been applied.
+fn exempt_earlier_release(request: &mut PageRequest) {
+    let (min_lsn, connection_version) = match request {
+        PageRequest::Lock(request, responder) => (&mut request.min_lsn, responder.get_connection_version()),
+        PageRequest::ValidateReads(request, responder) => (&mut request.min_lsn, responder.get_connection_version()),
+        _ => return,
+    };
+    if connection_version < ROUTED_LSN_VERSION {
+        *min_lsn = Lsn::MAX;
     }
 }
 

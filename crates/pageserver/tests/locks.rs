@@ -15,8 +15,8 @@ use waterline_protocol::page::{
     WaitEdge, WaitGraph, get_commit_lock_table,
 };
 use waterline_types::{
-    ClusterVersion, Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder,
-    TableId, TransactionId,
+    Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
+    TransactionId,
 };
 
 const SESSION: SessionId = SessionId(1);
@@ -46,7 +46,7 @@ fn build_request(slot: u32, request_number: u32, ids: impl IntoIterator<Item = i
         wait: LockWait::Always,
         accepts_hand_over: false,
         replaced_number: None,
-        min_lsn: Lsn::ZERO,
+        min_lsn: Lsn::MAX,
     }
 }
 
@@ -59,7 +59,7 @@ fn build_range_request(slot: u32, start: i64, end: i64) -> ValidateReads {
         shards: ShardSet::ALL,
         ranges,
         snapshot_lsn: Lsn::ZERO,
-        min_lsn: Lsn::ZERO,
+        min_lsn: Lsn::MAX,
         exempt_sessions: Vec::new(),
     }
 }
@@ -737,7 +737,6 @@ fn rollback_to_a_savepoint_releases_all_later_escalated_rows() {
 #[test]
 fn nothing_outlasts_its_epoch() {
     let mut owner = Owner::new();
-    owner.0.set_cluster_version(ClusterVersion(5));
     let build_routed_request = |slot, ids, lsn| Lock { min_lsn: Lsn(lsn), ..build_request(slot, 1, ids, Increment) };
     assert_eq!(owner.send_request(Lock { wait: LockWait::Revocable, ..build_routed_request(1, 0..1, 2) }), GRANTED);
     assert_eq!(owner.send_request(build_routed_request(2, 1..200, 2)), GRANTED);

@@ -252,7 +252,7 @@ pub struct Lock {
     pub replaced_number: Option<u32>,
     /// The owner applies this position first. It must cover any commit that wrote a target without locking it and,
     /// if the request does not wait, any commit whose locks the caller expects to be gone.
-    /// It also covers the layout that routes the request. From cluster version 5, an owner of a later epoch refuses that.
+    /// It also covers the layout that routes the request. An owner of a later epoch refuses that, if both support version 5.
     pub min_lsn: Lsn,
 }
 

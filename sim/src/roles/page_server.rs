@@ -112,9 +112,6 @@ impl PageServer {
             self.locks.begin_recovery(&self.process, &self.replica.control.layout, lsn, assignments);
         }
         self.replica.apply_record(lsn, record);
-        if self.host.world.planted_fault != Some(PlantedFault::GrantRequestOfEarlierEpoch) {
-            self.locks.set_cluster_version(self.replica.control.version);
-        }
         if let Some(row_store) = &mut self.row_store {
             row_store.apply_record(lsn, record, &self.replica.control).expect("the row store applies every record");
         }
@@ -168,7 +165,10 @@ impl PageServer {
                 responder
                     .send(Ok(accounts.map(|account| account.map(|account| build_version(account, true))).collect()));
             }
-            PageRequest::Lock(lock, responder) => {
+            PageRequest::Lock(mut lock, responder) => {
+                if self.host.world.planted_fault == Some(PlantedFault::GrantRequestOfEarlierEpoch) {
+                    lock.min_lsn = Lsn::MAX;
+                }
                 if let Some(completion) = self.locks.acquire_locks(lock, responder) {
                     self.answer_request(completion);
                 }

@@ -8,11 +8,15 @@ from harness import wait_until
 from harness.network import create_network
 from harness.oracle import run_statement
 from pageserver.regressions.test_stale_row_reservation_blocks_writers import count_owned_shards, find_lock_owner
+from upgrade.releases import start_unfinalized_cluster
 
 
 @pytest.mark.timeout(300, func_only=True)
-def test_row_is_writable_after_the_partition(start_cluster) -> None:
-    cluster = start_cluster(page_servers=2)
+@pytest.mark.parametrize("version", [4, 5])
+def test_row_is_writable_after_the_partition(start_cluster, version: int) -> None:
+    cluster = (
+        start_cluster(page_servers=2) if version == 5 else start_unfinalized_cluster(start_cluster, page_servers=2)
+    )
     with create_network(cluster) as network:
         cluster.query("CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 100)")
         wait_until(lambda: min(count_owned_shards(cluster).values()) > 0, "shards on every page server")

@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::DuplexStream;
 use tokio::net::{TcpListener, TcpStream};
+use waterline_types::versions::get_supported_versions;
 use waterline_types::{Error, Result, error};
 
 use super::frame::{FlushPolicy, FrameReader, MAX_FRAME_BYTES, OutputQueue};
@@ -25,6 +26,7 @@ pub const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
 pub struct UntypedResponder {
     output: Weak<OutputQueue>,
     request_id: u64,
+    connection_version: u32,
 }
 
 impl UntypedResponder {
@@ -112,6 +114,11 @@ impl<R: Serialize> Responder<R> {
         ReplyQueue(self.inner.output.clone())
     }
 
+    /// Returns the highest version that this build and the caller's both support, which may be above the cluster's.
+    pub fn get_connection_version(&self) -> u32 {
+        self.inner.connection_version
+    }
+
     pub fn is_disconnected(&self) -> bool {
         self.inner.output.strong_count() == 0
     }
@@ -173,7 +180,7 @@ async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, 
     let (stream, reader, version) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.accept(socket, S::NAME))
         .await
         .map_err(|_| error!(Unavailable, "handshake timed out"))??;
-    serve_frames(stream, reader, handler, || {
+    serve_frames(stream, reader, version, handler, || {
         transport.get_history() == checked_id && transport.accepts_version(version)
     })
     .await
@@ -181,12 +188,13 @@ async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, 
 
 /// Serves one connection of [`Transport::with_connector`], as [`Listener::serve`] does.
 pub async fn serve_stream<S: Service>(stream: DuplexStream, handler: impl Fn(S)) -> Result<()> {
-    serve_frames(Box::new(stream), FrameReader::default(), &handler, || true).await
+    serve_frames(Box::new(stream), FrameReader::default(), get_supported_versions().max, &handler, || true).await
 }
 
 async fn serve_frames<S: Service>(
     stream: Box<dyn Stream>,
     mut reader: FrameReader,
+    connection_version: u32,
     handler: &impl Fn(S),
     is_handshake_current: impl Fn() -> bool,
 ) -> Result<()> {
@@ -200,7 +208,7 @@ async fn serve_frames<S: Service>(
                 return Err(error!(Unavailable, "the handshake predates the node's cluster id, timeline or version"));
             }
             let ((request_id, name_hash), payload) = postcard::take_from_bytes(&frame)?;
-            let responder = UntypedResponder { output: Arc::downgrade(&output), request_id };
+            let responder = UntypedResponder { output: Arc::downgrade(&output), request_id, connection_version };
             handler(S::decode_request(name_hash, payload, responder)?);
         }
     };
