@@ -50,6 +50,9 @@ const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
 const CONNECTION_SLOT_TIMEOUT: Duration = Duration::from_secs(75);
 const CONNECTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const STORED_LOCKS_VERSION: ClusterVersion = ClusterVersion(5);
+/// In the `Begin` of a session that holds no lock for the sender, and only has to end with its token. A node that supports only
+/// version 4 treats it as any other session, so it takes all table locks in storage for a while if that exits without ROLLBACK.
+const NO_CLIENT_PID: i32 = 0;
 /// libpq reports no SQLSTATE for a refused connection.
 const TOO_MANY_CLIENTS_MESSAGE: &str = "too many clients already";
 /// GRANT takes no lock that conflicts with another change of privileges, and that error has no SQLSTATE of its own.
@@ -68,6 +71,7 @@ pub enum PeerRequest {
         cluster_id: ClusterId,
         target_name: String,
         node_name: String,
+        /// The sender's process, or `NO_CLIENT_PID`.
         pid: i32,
         /// See `liveness`.
         token: u64,
@@ -130,11 +134,6 @@ pub enum PeerRequest {
     },
     /// Fails unless the node has taken all its table locks in storage since it started. Needs cluster version 5.
     CheckLocksAreStored,
-    /// Ends the session if `token` is released during its transaction. It replaces `Begin` in a session that holds no lock for
-    /// the sender. Needs cluster version 5.
-    WatchToken {
-        token: u64,
-    },
 }
 
 const fn build_lock_request(locks: Vec<HeldLock>) -> PeerRequest {
@@ -207,7 +206,7 @@ unsafe fn run_session_wait<T>(wait: impl FnOnce() -> T) -> T {
     result
 }
 
-pub fn build_query(request: &PeerRequest) -> String {
+fn build_query(request: &PeerRequest) -> String {
     let payload = postcard::to_stdvec(request).expect("a request is serializable");
     let digits: String = payload.iter().map(|byte| format!("{byte:02x}")).collect();
     format!("SELECT waterline.serve_peer(pg_catalog.decode('{digits}', 'hex'))")
@@ -235,16 +234,15 @@ unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
     PeerConnection::connect(&parameters, Instant::now() + RESPONSE_TIMEOUT)
 }
 
+unsafe fn build_begin_query(node: &Node, pid: i32, token: u64) -> String {
+    let (cluster_id, node_name) = (nodes::get_cluster_id().or_raise(), nodes::get_own_name());
+    build_query(&PeerRequest::Begin { cluster_id, target_name: node.name.clone(), node_name, pid, token })
+}
+
 impl Peer {
     unsafe fn begin(node: &Node, idle_connection: Option<PeerConnection>) -> Result<Self, Failure> {
-        let request = PeerRequest::Begin {
-            cluster_id: nodes::get_cluster_id().or_raise(),
-            target_name: node.name.clone(),
-            node_name: nodes::get_own_name(),
-            pid: pg_sys::MyProcPid,
-            token: run_session_wait(liveness::acquire_token),
-        };
-        let query = format!("BEGIN; {}", build_query(&request));
+        let token = run_session_wait(liveness::acquire_token);
+        let query = format!("BEGIN; {}", build_begin_query(node, pg_sys::MyProcPid, token));
         let try_begin = |mut connection: PeerConnection| {
             let deadline = Instant::now() + RESPONSE_TIMEOUT;
             connection.finish_query(deadline)?;
@@ -406,13 +404,13 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
 }
 
 /// Runs `script` in a new session on this node and on each one that has answered the current transaction. Returns the sessions
-/// in which it has succeeded.
-pub unsafe fn open_sessions(script: &str) -> Vec<PeerConnection> {
+/// in which it has succeeded. `script` must leave a transaction open, whose session ends when `token` is released.
+pub unsafe fn open_sessions(script: &str, token: u64) -> Vec<PeerConnection> {
     let mut nodes = vec![nodes::describe_own_node()];
     nodes.extend(PEERS.borrow().active.iter().flatten().map(|peer| peer.node.clone()));
     let open_session = |node: &Node| {
         let mut connection = connect(node)?;
-        connection.send_query(script)?;
+        connection.send_query(&format!("{script}; {}", build_begin_query(node, NO_CLIENT_PID, token)))?;
         connection.finish_query(Instant::now() + RESPONSE_TIMEOUT).map(|()| connection)
     };
     nodes.iter().filter_map(|node| open_session(node).ok()).collect()

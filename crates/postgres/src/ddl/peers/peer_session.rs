@@ -5,7 +5,7 @@ use std::cell::Cell;
 use pgrx::pg_sys::{self, Datum};
 use waterline_ipc::block_on;
 
-use super::{nodes, wait_deadline};
+use super::{NO_CLIENT_PID, nodes, wait_deadline};
 use crate::ddl::apply;
 use crate::ddl::locks::order::acquire_locks;
 use crate::ddl::locks::{APPLY_LOCK, TopOwnerScope};
@@ -45,6 +45,10 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
 
 unsafe fn serve_request(request: PeerRequest) {
     match request {
+        PeerRequest::Begin { pid: NO_CLIENT_PID, token, .. } => {
+            nodes::register_token(token);
+            IS_WATCHING_TOKEN.set(true);
+        }
         PeerRequest::Begin { cluster_id, target_name, node_name, pid, token } => {
             apply::worker_session::restore_server_values();
             nodes::check_own_identity(cluster_id, &target_name).or_raise();
@@ -107,10 +111,6 @@ unsafe fn serve_request(request: PeerRequest) {
         }
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
         PeerRequest::ExtendWait { token, timeout } => wait_deadline::extend_wait(token, timeout),
-        PeerRequest::WatchToken { token } => {
-            nodes::register_token(token);
-            IS_WATCHING_TOKEN.set(true);
-        }
     }
 }
 

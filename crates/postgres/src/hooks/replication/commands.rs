@@ -114,23 +114,21 @@ unsafe fn create_slot(command: &pg_sys::CreateReplicationSlotCmd) {
         pg_sys::ResetPlanCache();
         snapshot::import_position(lsn);
     }
-    let mut token = None;
-    let snapshot_name = (snapshot_action == "export").then(|| {
+    let exported_snapshot = (snapshot_action == "export").then(|| {
         let mut storage = transaction::connect().or_raise();
         block_on(storage.lease_history(lsn)).or_raise();
-        // The signing key exists from cluster version 5, which `WatchToken` needs.
-        token = signing_key.map(|_| liveness::lock_new_token(&mut storage).or_raise());
+        let token = liveness::lock_new_token(&mut storage).or_raise();
         SNAPSHOT_LEASE.replace(Some(storage));
-        snapshots::format_snapshot_name(lsn, signing_key)
+        (snapshots::format_snapshot_name(lsn, signing_key), token)
     });
     run_uncancelable(|| {
-        snapshot_name.iter().for_each(|name| hold_snapshot(name, token));
+        exported_snapshot.iter().for_each(|(name, token)| hold_snapshot(name, *token));
         slot.release_slot();
     });
     send_row(&[
         ("slot_name", TEXTOID, Some(name)),
         ("consistent_point", TEXTOID, Some(WalPosition::for_record_end(lsn).to_string())),
-        ("snapshot_name", TEXTOID, snapshot_name),
+        ("snapshot_name", TEXTOID, exported_snapshot.map(|(name, _)| name)),
         ("output_plugin", TEXTOID, Some(PLUGIN_NAME.to_owned())),
     ]);
 }

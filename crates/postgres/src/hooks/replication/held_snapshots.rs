@@ -11,7 +11,7 @@ use std::sync::Once;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-use crate::ddl::peers::{self, PeerRequest, libpq::PeerConnection, liveness};
+use crate::ddl::peers::{self, libpq::PeerConnection, liveness};
 use crate::hooks::functions::exported_snapshot::{SNAPSHOT_DIRECTORY, has_position};
 use crate::pg::error::OrRaise;
 use crate::pg::local::BackendLocal;
@@ -21,22 +21,23 @@ static CALLBACK_REGISTRATION: Once = Once::new();
 static HOLDER_SESSIONS: BackendLocal<RefCell<Vec<PeerConnection>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 /// Skips a node that does not respond, or on which DDL has already committed, which fails the query of `pg_class`.
-/// `token` is `None` before cluster version 5.
-pub unsafe fn hold_snapshot(name: &str, token: Option<u64>) {
-    let watch_query = token.map(|token| peers::build_query(&PeerRequest::WatchToken { token })).unwrap_or_default();
+pub unsafe fn hold_snapshot(name: &str, token: u64) {
     let script = format!(
-        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}'; {watch_query};
+        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}';
         SAVEPOINT probe; SELECT FROM pg_catalog.pg_class LIMIT 0; ROLLBACK TO probe; RELEASE probe;
         SELECT pg_catalog.pg_export_snapshot()"
     );
     CALLBACK_REGISTRATION.call_once(|| pg_sys::RegisterXactCallback(Some(release_at_abort), std::ptr::null_mut()));
-    HOLDER_SESSIONS.replace(peers::open_sessions(&script));
+    HOLDER_SESSIONS.replace(peers::open_sessions(&script, token));
 }
 
 /// Must run at the start of each statement, which could otherwise wait for the holders.
 #[inline]
 pub fn release_snapshot() {
-    HOLDER_SESSIONS.take();
+    for mut session in HOLDER_SESSIONS.take() {
+        // SAFETY: it neither waits nor raises an error. If it fails, closing the connection ends the transaction.
+        let _ = unsafe { session.send_query("ROLLBACK") };
+    }
 }
 
 /// Covers a statement that fails before it reaches a hook.
