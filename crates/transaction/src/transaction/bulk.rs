@@ -22,6 +22,8 @@ pub(super) struct BulkOptions {
     /// `None` turns the path off.
     threshold_bytes: Option<usize>,
     pub task: Option<(JobId, u32)>,
+    /// See `mark_table_written`.
+    pub marked_table: Option<TableId>,
     /// The log may have blocks from `send_files_early`, which only a rollback request discards.
     pub has_early_transfer: bool,
     /// Set if `send_files_early` has sent files: the descriptors that it was given for their tables.
@@ -39,6 +41,11 @@ impl<S: Storage> Transaction<S> {
     pub fn begin_task(&mut self, job: JobId, task: u32, tables: impl IntoIterator<Item = TableId>) {
         self.bulk_options.task = Some((job, task));
         self.new_tables.extend(tables);
+    }
+
+    /// Makes the commit count as a write of `table` for [`CatalogChange::RequireUnwritten`]. The transaction must write no row.
+    pub fn mark_table_written(&mut self, table: TableId) {
+        self.bulk_options.marked_table = Some(table);
     }
 
     pub fn is_task(&self) -> bool {

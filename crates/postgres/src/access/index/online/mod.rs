@@ -19,7 +19,7 @@ use pgrx::pg_sys::{self, Oid, Relation};
 use waterline_ipc::block_on;
 use waterline_types::job::{FileSource, IndexSource, JobChange, JobDefinition};
 use waterline_types::record::CatalogChange;
-use waterline_types::{Error, ErrorKind, JobId, Lsn, Result, TableId, error};
+use waterline_types::{ClusterVersion, Error, ErrorKind, JobId, Lsn, Result, TableId, error};
 
 use super::layout::{IndexKind, IndexLayout};
 use crate::access::relation;
@@ -38,6 +38,8 @@ const SHORT_ROUND_DURATION: Duration = Duration::from_millis(20);
 const MAX_STALLED_ROUND_COUNT: u32 = 8;
 const MAX_ATTEMPT_COUNT: u32 = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// From this version on, every log leader accepts only the first of a build's completion and cleanup.
+const ABORT_CHECK_VERSION: ClusterVersion = ClusterVersion(5);
 
 /// The parameters of `pg_stat_progress_create_index`. A task counts as a block.
 const TUPLES_TOTAL: i32 = 11;
@@ -85,6 +87,7 @@ pub unsafe fn build_concurrently(table: Relation, index: Relation) {
         Ok(())
     });
     build.aborts_on_drop = false;
+    waterline_types::fail_points::pause_if_enabled("index_build_completion");
 }
 
 /// Continues the job of `index`, and marks the index ready. Raises an error if the job has ended.
@@ -226,25 +229,38 @@ impl Build {
             min_duration = min_duration.min(duration);
         }
     }
+
+    /// Fails if the job has ended. Another node may have completed it while this one was paused, and the index is then valid.
+    fn commit_cleanup(&self, storage: &mut Storage) -> Result<Lsn> {
+        // Its entries would keep the values of deleted rows.
+        storage.add_catalog_change(CatalogChange::EndIndexMaintenance(self.layout.id));
+        if let Some(job) = self.job {
+            let control = store::fetch_current_control_state(storage)?;
+            control.bulk.require_job(job)?;
+            storage.add_catalog_change(CatalogChange::Job(JobChange::Abort(job)));
+            // A log leader that supports only version 4 accepts the `Abort` of an ended job. It still rejects the later of
+            // the two commits, because the completion writes `HISTORY`, and requires the source table to be unwritten.
+            if control.version < ABORT_CHECK_VERSION {
+                storage.add_catalog_change(CatalogChange::RequireUnwritten(store::HISTORY, control.lsn));
+                storage.mark_table_written(self.source.table);
+            }
+        }
+        waterline_types::fail_points::pause_if_enabled("index_build_cleanup");
+        store::commit(storage)
+    }
 }
 
 impl Drop for Build {
     fn drop(&mut self) {
-        let end_job = |storage: &mut Storage| {
-            // Another node may have completed the job while this one was paused. The index is then valid, and the log
-            // leader rejects the `Abort`. A leader that supports only version 4 does not, so this check precedes the commit.
-            if let Some(job) = self.job {
-                store::fetch_current_control_state(storage)?.bulk.require_job(job)?;
-            }
-            waterline_types::fail_points::pause_if_enabled("index_build_cleanup");
-            // Its entries would keep the values of deleted rows.
-            storage.add_catalog_change(CatalogChange::EndIndexMaintenance(self.layout.id));
-            self.job.inspect(|&job| storage.add_catalog_change(CatalogChange::Job(JobChange::Abort(job))));
-            store::commit(storage)
-        };
-        if self.aborts_on_drop {
+        if !self.aborts_on_drop {
+            return;
+        }
+        for _ in 0..MAX_ATTEMPT_COUNT {
             // SAFETY: it raises no error. If it fails, the job stays open as it does after a crash.
-            let _ = unsafe { store::try_run_separately(end_job) };
+            let result = unsafe { store::try_run_separately(|storage| self.commit_cleanup(storage)) };
+            if !result.is_err_and(|error| error.kind == ErrorKind::SerializationFailure) {
+                return;
+            }
         }
     }
 }
