@@ -36,7 +36,8 @@ pub use interval_tree::OverlappingFiles;
 pub use outage::OutageLimit;
 pub use read::{
     Chunk, ChunkId, ChunkVersion, FileReader, GET_COUNTER, GreatestKeys, LocatedRows, OrderedScanOptions,
-    ReserveMemory, Row, Scan, ScanOptions, SortedRows, View, find_leading_column, set_spill_limit,
+    ReserveMemory, Row, Scan, ScanOptions, SharedDiskBudget, SortedRows, View, find_leading_column,
+    set_shared_disk_budget, set_spill_limit,
 };
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
 pub use store::ColumnStore;

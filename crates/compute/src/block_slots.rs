@@ -22,17 +22,23 @@ pub struct SessionSlot {
     pub slot: BlockSlot<'static>,
 }
 
-/// Returns the file of the table, for a postmaster. The first call creates it.
+/// The first call creates the table.
+fn open_slots() -> Result<&'static BlockSlots> {
+    if let Some(slots) = SLOTS.get() {
+        return Ok(slots);
+    }
+    let file = BlockTable::create_file()?;
+    let slots = BlockSlots { table: BlockTable::map_file(&file)?, file, free_indexes: Mutex::default() };
+    Ok(SLOTS.get_or_init(|| slots))
+}
+
+pub fn open_table() -> Result<&'static BlockTable> {
+    Ok(&open_slots()?.table)
+}
+
+/// Returns the file of the table, for a postmaster.
 pub fn open_table_file() -> Result<File> {
-    let slots = match SLOTS.get() {
-        Some(slots) => slots,
-        None => {
-            let file = BlockTable::create_file()?;
-            let slots = BlockSlots { table: BlockTable::map_file(&file)?, file, free_indexes: Mutex::default() };
-            SLOTS.get_or_init(|| slots)
-        }
-    };
-    Ok(slots.file.try_clone()?)
+    Ok(open_slots()?.file.try_clone()?)
 }
 
 impl SessionSlot {

@@ -12,13 +12,17 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use waterline_transaction::shared_memory::{SharedMemory, WORD_BYTES};
 use waterline_types::{Result, error};
 
+use crate::disk_usage::{self, DiskUsage};
+
 /// The blocks of further sessions keep their backends.
 const SLOT_COUNT: usize = 128 * 1024;
 /// A block with more table locks keeps its backend.
 pub const MAX_LOCK_COUNT: usize = 128;
 const CACHE_LINE_WORDS: usize = 8;
 const FIRST_LOCK_WORD: usize = (1 + SLOT_COUNT) * CACHE_LINE_WORDS;
-const WORD_COUNT: usize = FIRST_LOCK_WORD + SLOT_COUNT * MAX_LOCK_COUNT;
+/// The counters of [`DiskUsage`] follow the locks, because a postmaster inherits only this file.
+const FIRST_DISK_USAGE_WORD: usize = FIRST_LOCK_WORD + SLOT_COUNT * MAX_LOCK_COUNT;
+const WORD_COUNT: usize = FIRST_DISK_USAGE_WORD + disk_usage::WORD_COUNT;
 
 /// The words of the first cache line.
 const USED_SLOT_COUNT: usize = 0;
@@ -96,6 +100,15 @@ impl BlockTable {
 
     pub fn iter_slots(&self) -> impl Iterator<Item = BlockSlot<'_>> {
         (0..self.0.get_words()[USED_SLOT_COUNT].load(SeqCst) as u32).map(|index| self.get_slot(index))
+    }
+
+    pub fn get_disk_usage(&self) -> DiskUsage<'_> {
+        DiskUsage::from_words(&self.0.get_words()[FIRST_DISK_USAGE_WORD..])
+    }
+
+    /// For a new postmaster, whose data directory has no temporary files.
+    pub fn reset_disk_usage(&self) -> DiskUsage<'_> {
+        DiskUsage::begin_generation(&self.0.get_words()[FIRST_DISK_USAGE_WORD..])
     }
 
     /// Counts the catalog changes that the node has applied or missed.

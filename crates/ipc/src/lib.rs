@@ -7,6 +7,7 @@ pub mod block_table;
 mod clock;
 mod connection;
 pub mod control;
+pub mod disk_usage;
 pub mod dispatch;
 pub mod dispatch_queue;
 pub mod doorbell;

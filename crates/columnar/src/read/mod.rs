@@ -30,5 +30,5 @@ pub use lookup::ReserveMemory;
 pub use ordered_scan::OrderedScanOptions;
 pub use packed_rows::SortedRows;
 pub use scan::{Chunk, ChunkId, ChunkVersion, Scan, ScanOptions, find_leading_column};
-pub use spill::set_spill_limit;
+pub use spill::{SharedDiskBudget, set_shared_disk_budget, set_spill_limit};
 pub use view::View;

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
@@ -34,26 +34,51 @@ pub fn set_spill_limit(disk_budget_bytes: u64) {
     MAX_SPILLED_BYTES.store(disk_budget_bytes, Ordering::Relaxed);
 }
 
+/// A budget that the temporary files of merges share with other files of the node.
+pub trait SharedDiskBudget: Send + Sync {
+    fn reserve_bytes(&self, byte_count: u64) -> Result<()>;
+    fn release_bytes(&self, byte_count: u64);
+}
+
+static SHARED_BUDGET: OnceLock<Box<dyn SharedDiskBudget>> = OnceLock::new();
+
+/// Only the first call has an effect.
+pub fn set_shared_disk_budget(budget: impl SharedDiskBudget + 'static) {
+    SHARED_BUDGET.get_or_init(|| Box::new(budget));
+}
+
 /// A part of `SPILLED_BYTES`.
-struct DiskReservation(u64);
+struct DiskReservation {
+    byte_count: u64,
+    /// Set once it has granted `byte_count` too.
+    shared_budget: Option<&'static dyn SharedDiskBudget>,
+}
 
 impl DiskReservation {
     fn try_new(byte_count: u64) -> Result<Self> {
         let max_bytes = MAX_SPILLED_BYTES.load(Ordering::Relaxed);
         let add_bytes = |used_bytes: u64| Some(used_bytes + byte_count).filter(|&sum| sum <= max_bytes);
-        match SPILLED_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes) {
-            Ok(_) => Ok(Self(byte_count)),
-            Err(_) => Err(error!(
+        if SPILLED_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_err() {
+            return Err(error!(
                 DiskFull,
                 "the temporary files of scans that merge column files exceed the node's disk_budget of {max_bytes} bytes"
-            )),
+            ));
         }
+        let mut reservation = Self { byte_count, shared_budget: None };
+        if let Some(budget) = SHARED_BUDGET.get() {
+            budget.reserve_bytes(byte_count)?;
+            reservation.shared_budget = Some(&**budget);
+        }
+        Ok(reservation)
     }
 }
 
 impl Drop for DiskReservation {
     fn drop(&mut self) {
-        SPILLED_BYTES.fetch_sub(self.0, Ordering::Relaxed);
+        SPILLED_BYTES.fetch_sub(self.byte_count, Ordering::Relaxed);
+        if let Some(budget) = self.shared_budget {
+            budget.release_bytes(self.byte_count);
+        }
     }
 }
 
@@ -102,7 +127,7 @@ impl MergeBudget {
             content.extend_from_slice(&compressed);
         }
         let reservation = DiskReservation::try_new((content.len() as u64).next_multiple_of(ALIGNMENT_BYTES))?;
-        let (file, start) = self.allocate_range(reservation.0).map_err(convert_file_error)?;
+        let (file, start) = self.allocate_range(reservation.byte_count).map_err(convert_file_error)?;
         file.write_all_at(&content, start).map_err(convert_file_error)?;
         metrics::counter!("waterline_column_spilled_bytes_total").increment(content.len() as u64);
         Ok(Box::new(SpilledBlocks { file, start, reservation, next_offset: start, lengths }))
@@ -169,6 +194,6 @@ impl Drop for SpilledBlocks {
     fn drop(&mut self) {
         // After a failure, the space is freed at the end of the scan.
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let _ = fallocate(&*self.file, flags, self.start, self.reservation.0);
+        let _ = fallocate(&*self.file, flags, self.start, self.reservation.byte_count);
     }
 }

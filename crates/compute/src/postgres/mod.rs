@@ -104,6 +104,10 @@ impl Instance {
         self.get_short_path(&format!("postgres/.s.PGSQL.{}", self.connection_settings.port))
     }
 
+    pub fn get_base_directory(&self) -> PathBuf {
+        self.data_directory.join("base")
+    }
+
     pub fn bind_gateway_socket(&self) -> anyhow::Result<UnixListener> {
         self.bind_socket(GATEWAY_SOCKET_FILE)
     }

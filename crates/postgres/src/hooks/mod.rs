@@ -25,7 +25,6 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     huge_pages::align_heap();
     settings::define_settings();
     parallel::define_settings();
-    spill::initialize();
     temporary_tables::install_hooks();
     slot::initialize_operations();
     table::initialize_routine();
@@ -34,6 +33,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     ctid::install_hooks();
     lock_releases::install_hooks();
     transaction::block_locks::install_hooks();
+    spill::initialize();
     relation::install_hooks();
     published::install_hooks();
     transaction::install_hooks();

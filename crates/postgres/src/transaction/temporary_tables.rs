@@ -5,12 +5,12 @@
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::path::Path;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{
     self, BlockNumber, BulkInsertStateData, CommandId, Relation, Snapshot, TableAmRoutine, TupleTableSlot,
 };
+use waterline_ipc::disk_usage::sum_file_sizes;
 
 use crate::pg::builtin;
 use crate::pg::error::OrRaise;
@@ -21,7 +21,7 @@ const CHECK_INTERVAL_BLOCKS: i64 = 128;
 
 static HEAP_METHODS: BackendLocal<Cell<Option<&TableAmRoutine>>> = BackendLocal::new(Cell::new(None));
 /// What the session has added to the node's usage.
-static COUNTED_BYTES: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
+static COUNTED_BYTES: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 /// The value of `local_blks_written` at the last successful check.
 static CHECKED_BLOCK_COUNT: BackendLocal<Cell<i64>> = BackendLocal::new(Cell::new(0));
 /// The current transaction may have created or removed files, or may do so when it ends.
@@ -106,28 +106,16 @@ pub unsafe fn update_disk_usage() {
     }
 }
 
-fn sum_file_sizes(directory: impl AsRef<Path>, name_prefix: &str) -> usize {
-    (std::fs::read_dir(directory).into_iter().flatten().flatten())
-        .filter(|entry| entry.file_name().as_encoded_bytes().starts_with(name_prefix.as_bytes()))
-        .filter_map(|entry| Some(entry.metadata().ok()?.len() as usize))
-        .sum()
-}
-
-/// Returns the current size of the temporary tables of all sessions. No other file of a database has a name that starts with `t`.
-pub fn measure_node_files() -> usize {
-    std::fs::read_dir("base").into_iter().flatten().flatten().map(|database| sum_file_sizes(database.path(), "t")).sum()
-}
-
 unsafe fn measure_files() {
     if !HAS_EXIT_CALLBACK.replace(true) {
         pg_sys::on_shmem_exit(Some(release_disk_usage), pg_sys::Datum::null());
     }
     let name_prefix = format!("t{}_", { pg_sys::MyProcNumber });
     let byte_count = sum_file_sizes(format!("base/{}", { pg_sys::MyDatabaseId }.to_u32()), &name_prefix);
-    spill::replace_used_bytes(COUNTED_BYTES.replace(byte_count), byte_count);
+    spill::get_node_usage().replace_table_bytes(COUNTED_BYTES.replace(byte_count), byte_count);
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn release_disk_usage(_exit_code: c_int, _argument: pg_sys::Datum) {
-    spill::replace_used_bytes(COUNTED_BYTES.take(), 0);
+    spill::get_node_usage().replace_table_bytes(COUNTED_BYTES.take(), 0);
 }
