@@ -10,8 +10,8 @@ from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
 XFAIL_REASON = (
     "crash: A row for which a `memory_budget` is too small is refused, but concurrent commits of rows near that limit"
-    " can exceed it. With 512 MiB, 16 rows of 49 MiB took a page server to 613 MiB and the transcoder to 523. The test"
-    " needs `--full-size`."
+    " can exceed it. With 512 MiB, 16 rows of 49 MiB took a log node on a loaded machine to 565 MiB. The test needs"
+    " `--full-size`."
 )
 BUDGET_MIB = 512
 ROLES = ("log", "pageserver", "transcoder")
@@ -29,9 +29,9 @@ def insert_rows(cluster: Cluster, row_mib: int, row_count: int = 1, first_id: in
     cluster.query(f"INSERT INTO documents SELECT id, {body} FROM {ids} AS id")
 
 
-def check_peak_memory(cluster: Cluster) -> None:
+def check_peak_memory(cluster: Cluster, roles: tuple[str, ...] = ROLES) -> None:
     cluster.tier()
-    peaks = {name: get_peak_mib(cluster, name) for name in cluster.get_node_names(*ROLES)}
+    peaks = {name: get_peak_mib(cluster, name) for name in cluster.get_node_names(*roles)}
     assert max(peaks.values()) <= BUDGET_MIB, peaks
 
 
@@ -53,12 +53,20 @@ def test_fold_of_several_large_rows_fits_the_budget(start_cluster):
     assert get_peak_mib(cluster, "transcoder-0") <= BUDGET_MIB
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, raises=AssertionError, strict=False)
+@pytest.mark.parametrize(
+    "roles",
+    [
+        pytest.param(("pageserver", "transcoder"), id="readers"),
+        pytest.param(
+            ("log",), id="log", marks=pytest.mark.xfail(reason=XFAIL_REASON, raises=AssertionError, strict=False)
+        ),
+    ],
+)
 @pytest.mark.timeout(600, func_only=True)
-def test_concurrent_large_rows_fit_the_budget(start_cluster, is_full_size: bool):
+def test_concurrent_large_rows_fit_the_budget(start_cluster, is_full_size: bool, roles: tuple[str, ...]):
     if not is_full_size:
         pytest.skip("writes 800 MB, which needs --full-size")
     cluster = start_documents_cluster(start_cluster)
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda first_id: insert_rows(cluster, 49, 2, first_id), range(1, 17, 2)))
-    check_peak_memory(cluster)
+    check_peak_memory(cluster, roles)

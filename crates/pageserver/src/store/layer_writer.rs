@@ -17,6 +17,8 @@ const MEMORY_BLOCK_LIMITS: (usize, usize) = (1024, 128 * 1024);
 /// The same for a block in the file, which is then about as large as a page.
 const FILE_BLOCK_LIMITS: (usize, usize) = (64, 4096);
 const WRITE_BUFFER_BYTES: usize = 256 * 1024;
+/// Each undecided transaction has a writer, which must not retain buffers of the size of its largest row.
+const MAX_RETAINED_BUFFER_BYTES: usize = 4 * WRITE_BUFFER_BYTES;
 
 pub struct LayerWriter {
     file: LayerFile,
@@ -135,6 +137,7 @@ impl LayerWriter {
         }
         self.pages.push_run(&self.last_key, std::mem::take(&mut self.page_lsns), handle);
         self.page_bytes.clear();
+        self.page_bytes.shrink_to(MAX_RETAINED_BUFFER_BYTES);
         Ok(())
     }
 
@@ -145,6 +148,7 @@ impl LayerWriter {
         if self.write_buffer.len() >= WRITE_BUFFER_BYTES {
             self.file.append_bytes(&self.write_buffer)?;
             self.write_buffer.clear();
+            self.write_buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
         }
         Ok(extent)
     }

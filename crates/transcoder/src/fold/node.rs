@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use waterline_columnar::manifest::rpc::{FoldThrough, TranscoderRequest};
@@ -32,6 +32,8 @@ const FIXED_MEMORY_BYTES: u64 = 160 << 20;
 const MEMORY_SHARE_COUNT: u64 = 5;
 
 type FoldRequest = (Lsn, Responder<Watermark>);
+/// The permit counts the KiB of the batch's rows until they are applied.
+type PrefetchedBatch = (Result<RecordBatch>, OwnedSemaphorePermit);
 
 /// Runs the transcoder role until the process ends.
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
@@ -143,7 +145,7 @@ impl Transcoder {
                 continue;
             }
             tokio::select! {
-                Some(batch) = batches.recv(), if !is_full => {
+                Some((batch, _permit)) = batches.recv(), if !is_full => {
                     let batch = batch?;
                     unapplied_records = batch.records.into_iter();
                     apply_records(&mut accumulator, &mut unapplied_records)?;
@@ -163,11 +165,24 @@ impl Transcoder {
         Ok(())
     }
 
-    /// Fetches and decodes the next batches while the current one is applied.
-    fn start_feed(&self, after: Lsn) -> (mpsc::Receiver<Result<RecordBatch>>, TaskGuard) {
+    /// Fetches and decodes the next batches while the current one is applied, unless the unapplied ones have half a share of
+    /// the memory.
+    fn start_feed(&self, after: Lsn) -> (mpsc::Receiver<PrefetchedBatch>, TaskGuard) {
         let (sender, receiver) = mpsc::channel(PREFETCHED_BATCH_COUNT);
         let mut feed = LogFeed::new(self.log.clone(), after, FeedFilter::All).with_pause_ms(FEED_PAUSE_MS);
-        let task = tokio::spawn(async move { while sender.send(feed.read_batch().await).await.is_ok() {} });
+        let capacity_kib = (self.max_fold_bytes / 2 / 1024).clamp(1, u32::MAX as usize);
+        let task = tokio::spawn(async move {
+            let permits = Arc::new(Semaphore::new(capacity_kib));
+            loop {
+                drop(permits.acquire().await);
+                let batch = feed.read_batch().await;
+                let size_kib = batch.as_ref().map_or(0, count_write_bytes) / 1024;
+                let permit = permits.clone().acquire_many_owned(size_kib.min(capacity_kib) as u32).await;
+                if sender.send((batch, permit.expect("the semaphore is never closed"))).await.is_err() {
+                    return;
+                }
+            }
+        });
         (receiver, TaskGuard::new(task))
     }
 
@@ -177,6 +192,15 @@ impl Transcoder {
             |(lsn, responder): &mut FoldRequest| *lsn <= published.lsn.min(logged_lsn) || responder.is_disconnected();
         self.waiting_requests.extract_if(.., is_finished).for_each(|(_, responder)| responder.send(Ok(published)));
     }
+}
+
+fn count_write_bytes(batch: &RecordBatch) -> usize {
+    let sizes = batch.records.iter().map(|(_, record)| match record {
+        Record::Commit(commit) => commit.writes.as_bytes().len(),
+        Record::Intent(intent) => intent.writes.as_bytes().len(),
+        _ => 0,
+    });
+    sizes.sum()
 }
 
 /// Stops where the fold must end.
