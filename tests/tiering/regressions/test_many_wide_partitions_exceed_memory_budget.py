@@ -5,9 +5,8 @@ import pytest
 from tiering.regressions.test_fold_of_wide_tables_exceeds_memory_budget import check_fold_memory
 
 REASON = (
-    "crash: The transcoder's memory grows with the number of columns of all partitions. With 1,000 columns, 320"
-    " partitions take it to 469 MiB of a 512 MiB `memory_budget`, and 480 to 553. The test needs"
-    " `--full-size`."
+    "crash: The transcoder's memory grows with the number of columns of all partitions. With 1,000 columns, 480"
+    " partitions take it to 535 MiB of a 512 MiB `memory_budget`. The test needs `--full-size`."
 )
 
 

@@ -197,11 +197,12 @@ impl Accumulator {
             else {
                 continue;
             };
-            if let CatalogChange::PutTable(put) = change {
-                // Needed only if the same commit also drops the table.
-                self.input.descriptors.entry(*table).or_insert_with(|| Arc::new(put.clone()));
-            }
             let descriptor = self.control.tables.get(table).cloned();
+            if let CatalogChange::PutTable(put) = change {
+                // Needed only if the same commit also drops the table, so only then is it a copy.
+                let share_or_copy = || descriptor.clone().unwrap_or_else(|| Arc::new(put.clone()));
+                self.input.descriptors.entry(*table).or_insert_with(share_or_copy);
+            }
             self.input.edit.catalog_edits.push(CatalogEdit { lsn, table: *table, descriptor });
         }
     }
