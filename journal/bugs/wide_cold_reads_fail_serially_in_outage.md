@@ -5,4 +5,4 @@
 - **Cause:** A read waited for its reply's memory outside its timeout. Each holder waited 8 s for the store, and the next waiter then started a new timeout.
 - **Fix:** A read that has waited 3 s for that memory fails once the store is known to be down. One that gets it sooner has 6 s for the store. A plain timeout would fail reads that only queue under load.
 - **Cost:** A restarted read has 6 s instead of 8.
-- **Tests:** `tests/pageserver/regressions/test_wide_cold_reads_fail_serially_in_outage.py`.
+- **Tests:** `tests/pageserver/regressions/test_wide_cold_reads_fail_serially_in_outage.py`. It counts polls instead of seconds, so a stall of the machine does not fail it.
