@@ -6,7 +6,7 @@
 //! **Invariant.** Every statement that such a failure refuses, skips or rolls back enters this list, whatever its text. It leaves only if
 //! 1. it is known to assign no parameter for the session (a backend's `setting_changes` decides that),
 //! 2. it only assigns known parameters, and the client has assigned each of them since,
-//! 3. the client has repeated it, with the same arguments unless these cannot select the parameter, or
+//! 3. the client has repeated it, with the same arguments or with others for which it has assigned every parameter that it may, or
 //! 4. the client has rolled back its block, or has run DISCARD ALL.
 //!
 //! While the list has entries, the session runs only assignments, DEALLOCATE, transaction statements and repetitions. Anything else ends it.
@@ -94,6 +94,8 @@ pub struct RefusedStatements {
     replaced: BTreeMap<Statement, (Entry, i32)>,
     /// The source of each refused Parse message, by its statement's name.
     parsed_sources: BTreeMap<Bytes, Source>,
+    /// The statements of the named portals that had not started at the failure, until a refused message may have run them.
+    unstarted_portals: BTreeMap<Bytes, Statement>,
     refusal_count: u64,
     /// The value of `refusal_count` at the last `resolve_statements`.
     resolved_count: u64,
@@ -105,11 +107,18 @@ fn split_string(input: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((text, &input[text.len() + 1..]))
 }
 
+/// Also returns true for such a word in a literal or a comment.
+fn has_cursor_command(text: &[u8]) -> bool {
+    let mut words = text.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
+    words.any(|word| word.eq_ignore_ascii_case(b"fetch") || word.eq_ignore_ascii_case(b"move"))
+}
+
 impl RefusedStatements {
     pub const EMPTY: Self = Self {
         pending: BTreeMap::new(),
         replaced: BTreeMap::new(),
         parsed_sources: BTreeMap::new(),
+        unstarted_portals: BTreeMap::new(),
         refusal_count: 0,
         resolved_count: 0,
         byte_count: 0,
@@ -117,7 +126,10 @@ impl RefusedStatements {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.pending.is_empty() && self.replaced.is_empty() && self.parsed_sources.is_empty()
+        self.pending.is_empty()
+            && self.replaced.is_empty()
+            && self.parsed_sources.is_empty()
+            && self.unstarted_portals.is_empty()
     }
 
     pub fn has_pending_statements(&self) -> bool {
@@ -153,13 +165,40 @@ impl RefusedStatements {
                 let Some(source) = self.parsed_sources.get(name).cloned().or_else(|| find_source(name)) else { return };
                 Statement { source, arguments: Arguments::Message(Bytes::copy_from_slice(arguments)) }
             }
+            (b'E', Some((name, _))) => {
+                let Some(statement) = self.unstarted_portals.remove(name) else { return };
+                statement
+            }
             (b'Q' | b'P' | b'B' | b'F', _) => Statement::UNKNOWN,
             _ => return,
         };
         self.insert_statement(statement, is_in_block);
     }
 
+    /// Must run at a failure, for each portal that has not started. `name` is in the server's encoding.
+    pub fn insert_portal(&mut self, name: Bytes, statement: Statement, is_in_block: bool) {
+        let byte_count: usize = self.unstarted_portals.values().chain([&statement]).map(Statement::count_bytes).sum();
+        let has_capacity =
+            byte_count <= MAX_BYTES_WITH_ARGUMENTS && self.unstarted_portals.len() < MAX_COUNT_WITH_ARGUMENTS;
+        // The unnamed portal may be dropped before its Execute, and a message may spell any name but an ASCII one differently.
+        if has_capacity && !name.is_empty() && name.is_ascii() {
+            self.unstarted_portals.insert(name, statement);
+        } else {
+            self.insert_statement(statement, is_in_block);
+        }
+    }
+
     pub fn insert_statement(&mut self, mut statement: Statement, mut is_in_block: bool) {
+        let may_run_cursor = |source: &Source| match source {
+            Source::Text(text) | Source::ClientText(text) => has_cursor_command(text),
+            Source::Prepared(_) => true,
+            Source::Parameter(_) | Source::Unknown => false,
+        };
+        if !self.unstarted_portals.is_empty() && may_run_cursor(&statement.source) {
+            for portal_statement in std::mem::take(&mut self.unstarted_portals).into_values() {
+                self.insert_statement(portal_statement, is_in_block);
+            }
+        }
         let (mut has_effect, mut has_commit) = (true, false);
         if let Source::Text(text) | Source::ClientText(text) = &statement.source {
             has_effect = iter_commands(text).any(|command| matches!(command, Command::Set | Command::Other));
@@ -200,9 +239,11 @@ impl RefusedStatements {
         self.byte_count = self.pending.keys().chain(self.replaced.keys()).map(Statement::count_bytes).sum();
     }
 
-    /// Must run once a backend accepts statements again, since the client may then reuse the names of its refused Parse messages.
-    pub fn clear_parsed_sources(&mut self) {
+    /// Must run once a backend accepts statements again, since the client may then reuse the names of its refused Parse messages
+    /// and of its portals.
+    pub fn clear_names(&mut self) {
         self.parsed_sources.clear();
+        self.unstarted_portals.clear();
     }
 
     pub fn has_unresolved_statements(&self) -> bool {

@@ -13,14 +13,17 @@ HARMLESS_EXPRESSIONS = {
     "formatted": "format('INSERT INTO %I.%I (id) SELECT $1.id', TG_TABLE_SCHEMA, TG_TABLE_NAME || '_audit') USING NEW",
     "concatenated": "'INSERT INTO ' || TG_TABLE_NAME || '_audit VALUES (' || quote_literal(NEW.id) || ')'",
     "positional": "format('UPDATE %2$s SET id = %1$L WHERE id %% 2 = 0', NEW.id, TG_RELID::regclass)",
+    "argument": "'INSERT INTO ' || TG_ARGV[0] || ' SELECT $1.id' USING NEW",
 }
 CHANGING_EXPRESSIONS = {
     "command": "format('SET ROLE %I', NEW.id)",
     "known_function": "'SELECT enter' || '_tenant()'",
     "computed_function": "format('SELECT %I()', NEW.id)",
     "computed_text": "format('SELECT 1; %s', NEW.id)",
+    "argument": "'SET ROLE ' || TG_ARGV[0]",
+    "assigned_argument": "'SELECT 1'; TG_ARGV[0] := NEW.id; EXECUTE 'SELECT ' || TG_ARGV[0]",
 }
-UNQUOTED_EXPRESSION = "'INSERT INTO ' || TG_ARGV[0] || ' SELECT $1.id' USING NEW"
+UNQUOTED_EXPRESSION = "'INSERT INTO audit VALUES (' || NEW.id || ')'"
 SUCCESS = ["2", "SELECT 1", "I"]
 
 
@@ -58,7 +61,8 @@ def test_possible_change_ends_session(shared_cluster: Cluster, table: str) -> No
     strict=True,
     raises=AssertionError,
     reason="other: After an overload has failed a statement whose trigger or function builds dynamic SQL from an "
-    "unquoted variable, a session that neither repeats it nor rolls back its block ends with FATAL 40001.",
+    "unquoted column or variable other than `TG_ARGV`, a session that neither repeats it nor rolls back its block ends "
+    "with FATAL 40001.",
 )
 def test_unquoted_variable_keeps_session(shared_cluster: Cluster) -> None:
     assert query_after_refused_inserts(shared_cluster, {"unquoted": UNQUOTED_EXPRESSION}) == SUCCESS

@@ -26,6 +26,9 @@ BEGIN, BIND_SET, EXECUTE = build_call("BEGIN"), build_portal("SET ROLE tenant_b"
 BIND_CALL = build_portal("SELECT run_text($1)", "SET ROLE tenant_b")
 REPEAT_CALL = build_bind("early", "SET ROLE tenant_b") + build_execute() + SYNC
 SET_BEFORE_SAVEPOINT = BEGIN + build_call("SET ROLE tenant_b") + build_call("SAVEPOINT first")
+SAVEPOINT, UNDO = build_call("SAVEPOINT first"), build_call("ROLLBACK TO first")
+SET_IN_SAVEPOINT = BEGIN + SAVEPOINT + build_call("SET ROLE tenant_b")
+DECLARE = BEGIN + build_call("DECLARE early CURSOR FOR SELECT enter_b()") + SAVEPOINT
 # This comes last, so that a stall of the machine fails nothing before the outage.
 SET_TIMEOUT = build_call("SET statement_timeout = 500")
 COMMIT, ROLLBACK, ROLLBACK_TO = (build_query(sql) for sql in ("COMMIT", "ROLLBACK", "ROLLBACK TO first"))
@@ -43,6 +46,17 @@ CASES = {
     "savepoint, COMMIT": (SET_BEFORE_SAVEPOINT, b"", [COMMIT], SESSION_END),
     "savepoint, ROLLBACK": (SET_BEFORE_SAVEPOINT, b"", [ROLLBACK], AS_A),
     "savepoint, ROLLBACK TO": (SET_BEFORE_SAVEPOINT, b"", [ROLLBACK_TO, COMMIT], AS_B),
+    "SET in the failed savepoint": (SET_IN_SAVEPOINT, b"", [COMMIT], SESSION_END),
+    "SET in the failed savepoint, ROLLBACK TO": (SET_IN_SAVEPOINT, b"", [ROLLBACK_TO, COMMIT], AS_A),
+    "undone SET": (SET_IN_SAVEPOINT + UNDO, b"", [COMMIT], AS_A),
+    "undone SET, RELEASE": (SET_IN_SAVEPOINT + UNDO + build_call("RELEASE first"), b"", [COMMIT], AS_A),
+    "released SET": (SET_IN_SAVEPOINT + build_call("RELEASE first") + SAVEPOINT + UNDO, b"", [COMMIT], SESSION_END),
+    "portal without Execute": (BEGIN + BIND_SET, b"", [COMMIT], AS_A),
+    "Execute in the failed block": (BEGIN + BIND_SET, b"", [EXECUTE + SYNC, COMMIT], SESSION_END),
+    "cursor, Execute": (DECLARE, EXECUTE, [ROLLBACK_TO, COMMIT], SESSION_END),
+    "cursor, FETCH": (DECLARE, build_call("FETCH early"), [ROLLBACK_TO, COMMIT], SESSION_END),
+    "cursor, later FETCH": (DECLARE, b"", [build_query("FETCH early"), ROLLBACK_TO, COMMIT], SESSION_END),
+    "unused cursor": (DECLARE, b"", [ROLLBACK_TO, COMMIT], AS_A),
 }
 
 

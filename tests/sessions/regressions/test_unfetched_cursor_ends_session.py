@@ -2,8 +2,6 @@
 
 from contextlib import ExitStack
 
-import pytest
-
 from harness import Cluster
 from harness.wire import WireClient, build_query
 from sessions.regressions.test_pipeline_runs_after_refused_set_role import suspend_catalog_lease
@@ -16,10 +14,6 @@ DECLARATIONS = {
     "SET in the same message": "SET work_mem = '8MB'; DECLARE items CURSOR FOR VALUES (1), (2)",
     "dynamic SQL": "DECLARE items CURSOR FOR SELECT count_rows('pg_am') FROM generate_series(1, 2)",
 }
-REASON = (
-    "other: After an outage has failed a query in a block with an unfetched cursor, ROLLBACK TO or COMMIT leads to"
-    " FATAL 40001 if the cursor's DECLARE shared its message with a SET, or its query runs dynamic SQL."
-)
 
 
 def check_sessions_continue(cluster: Cluster, should_fetch_first_row: bool) -> None:
@@ -45,7 +39,6 @@ def check_sessions_continue(cluster: Cluster, should_fetch_first_row: bool) -> N
         assert replies == {name: ["FETCH 1", "T"] for name in DECLARATIONS}
 
 
-@pytest.mark.xfail(reason=REASON, strict=False)
 def test_unfetched_cursor_keeps_session(start_cluster) -> None:
     check_sessions_continue(start_cluster(computes=1), should_fetch_first_row=False)
 

@@ -139,7 +139,8 @@ impl PooledSession {
             let tag = self.input[0];
             self.refusal.get_or_insert_default().record_input(remaining_bytes);
             if should_record {
-                let length = remaining_bytes.min(if matches!(tag, b'Q' | b'P' | b'B') { MAX_TEXT_BYTES } else { 0 });
+                let length =
+                    remaining_bytes.min(if matches!(tag, b'Q' | b'P' | b'B' | b'E') { MAX_TEXT_BYTES } else { 0 });
                 while self.input.len() < length {
                     self.wait_for_refused_input().await?;
                 }

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use waterline_ipc::refused_statements::Source;
 
-use super::dynamic_sql::{DYNAMIC_NAME, TRIGGER_ARGUMENT, list_templates};
+use super::c_functions::QueryFunction;
+use super::dynamic_sql::{DYNAMIC_NAME, build_template, list_templates};
 use super::find_prepared_text;
 use super::tokens::{Token, is_command_start, scan_tokens, split_call, split_list, split_statement};
 
@@ -17,12 +18,16 @@ const LOCAL_SCOPES: [&str; 3] = ["local", "transaction", "constraints"];
 const WORDS_BEFORE_EXECUTE: [&str; 8] = ["in", "for", "query", "as", "explain", "analyze", "analyse", "verbose"];
 /// Bounds the nesting of code in literals.
 const MAX_CODE_DEPTH: usize = 8;
+/// The depth of a client's text is 0.
+const FUNCTION_BODY_DEPTH: usize = 1;
+/// Stands for the parameters of RESET ALL.
+pub const ALL_PARAMETERS: &str = "*";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Change {
     #[default]
     None,
-    /// Only of parameters whose names do not depend on the statement's arguments.
+    /// Only of parameters whose names are constants. The statement's arguments may decide which of them it assigns.
     Named,
     /// The statement's arguments may select the parameter.
     Unnamed,
@@ -32,6 +37,8 @@ pub enum Change {
 #[derive(Default)]
 pub struct CodeSummary {
     pub change: Change,
+    /// The constant names of the parameters that the code may assign, in lower case.
+    pub parameter_names: BTreeSet<String>,
     /// The code has a SET, RESET, DISCARD or `set_config` that counts.
     pub has_explicit_change: bool,
     /// Dynamic SQL computes a name that may be a relation's.
@@ -40,19 +47,27 @@ pub struct CodeSummary {
     pub words: BTreeSet<String>,
 }
 
-/// `text` is from the client, in the server's encoding.
-pub unsafe fn summarize_code(text: &[u8]) -> CodeSummary {
-    summarize_nested_code(text, 0)
+/// What the catalog says about the names in code.
+#[derive(Clone, Copy, Default)]
+pub struct CodeContext<'a> {
+    pub query_functions: &'a [QueryFunction],
+    /// The value of `TG_ARGV`, if the code is the body of a known trigger's function.
+    pub trigger_arguments: Option<&'a [String]>,
 }
 
-pub unsafe fn summarize_function_body(text: &[u8]) -> CodeSummary {
-    summarize_nested_code(text, 1)
+/// `text` is from the client, in the server's encoding.
+pub unsafe fn summarize_code(text: &[u8], context: CodeContext) -> CodeSummary {
+    summarize_nested_code(text, 0, context)
+}
+
+pub unsafe fn summarize_function_body(text: &[u8], context: CodeContext) -> CodeSummary {
+    summarize_nested_code(text, FUNCTION_BODY_DEPTH, context)
 }
 
 /// `depth` is 0 only for a client's text, which is never PL/pgSQL.
-unsafe fn summarize_nested_code(text: &[u8], depth: usize) -> CodeSummary {
+unsafe fn summarize_nested_code(text: &[u8], depth: usize, context: CodeContext) -> CodeSummary {
     let mut summary = CodeSummary::default();
-    summary.change = summary.add_code(text, depth).unwrap_or(Change::Unnamed);
+    summary.change = summary.add_code(text, depth, context).unwrap_or(Change::Unnamed);
     // An UPDATE of this view calls `SET_FUNCTION`.
     let has_word = |word| summary.words.contains(word);
     if has_word("update") && (has_word("pg_settings") || summary.has_dynamic_name && has_word("setting")) {
@@ -62,20 +77,34 @@ unsafe fn summarize_nested_code(text: &[u8], depth: usize) -> CodeSummary {
 }
 
 impl CodeSummary {
+    pub fn from_change(change: Change) -> Self {
+        Self { change, ..Self::default() }
+    }
+
+    pub fn from_parameter_name(name: &str) -> Self {
+        Self { parameter_names: [name.to_ascii_lowercase()].into(), ..Self::from_change(Change::Named) }
+    }
+
     /// Returns `None` if the effects of `text` are unknown.
-    unsafe fn add_code(&mut self, text: &[u8], depth: usize) -> Option<Change> {
+    unsafe fn add_code(&mut self, text: &[u8], depth: usize, context: CodeContext) -> Option<Change> {
         let tokens = scan_tokens(text).filter(|_| depth < MAX_CODE_DEPTH)?;
         let mut change = Change::None;
         for (index, token) in tokens.iter().enumerate() {
             pgrx::check_for_interrupts!();
-            change = change.max(self.get_change(&tokens, index, depth).unwrap_or(Change::Unnamed));
+            change = change.max(self.get_change(&tokens, index, depth, context).unwrap_or(Change::Unnamed));
             self.words.extend(token.get_word().map(str::to_owned));
         }
         Some(change)
     }
 
     /// Returns the change that starts at `tokens[index]`, or `None` if it is unknown.
-    unsafe fn get_change(&mut self, tokens: &[Token], index: usize, depth: usize) -> Option<Change> {
+    unsafe fn get_change(
+        &mut self,
+        tokens: &[Token],
+        index: usize,
+        depth: usize,
+        context: CodeContext,
+    ) -> Option<Change> {
         let (before, after) = (&tokens[..index], &tokens[index + 1..]);
         let is_command = || is_command_start(before, after);
         let next_word = after.first().and_then(Token::get_word);
@@ -89,9 +118,15 @@ impl CodeSummary {
             "set" | "reset" | "discard" if next_word.is_some() && is_command() => {
                 self.has_explicit_change = true;
                 let statement = split_statement(after);
-                let has_constant_name =
-                    parse_parameter_name(statement).is_some_and(|name| !name.contains(DYNAMIC_NAME));
-                (has_constant_name || !statement.iter().any(is_dynamic_name)).then_some(Change::Named)
+                let name = match statement {
+                    [all] if all.is_keyword("all") => Some(ALL_PARAMETERS.into()),
+                    _ => parse_parameter_name(statement).filter(|name| !name.contains(DYNAMIC_NAME)),
+                };
+                // Only DISCARD ALL assigns parameters, and it fails in a function.
+                if word != "discard" {
+                    self.parameter_names.insert(name?.to_ascii_lowercase());
+                }
+                Some(Change::Named)
             }
             SET_FUNCTION => {
                 let arguments = split_call(&tokens[index..]).map(|(_, arguments, _)| arguments).unwrap_or_default();
@@ -99,8 +134,10 @@ impl CodeSummary {
                     return Some(Change::None);
                 }
                 self.has_explicit_change = true;
-                matches!(arguments[..], [name, _, _] if matches!(get_operand(name), Some(Token::Literal(_))))
-                    .then_some(Change::Named)
+                let [name, _, _] = arguments[..] else { return None };
+                let Token::Literal(name) = get_operand(name)? else { return None };
+                self.parameter_names.insert(name.to_ascii_lowercase());
+                Some(Change::Named)
             }
             // A library's initialization can assign parameters.
             "load" if is_command() => match split_statement(after) {
@@ -111,28 +148,28 @@ impl CodeSummary {
             },
             // DO NOTHING is an action of MERGE.
             "do" if next_word != Some("nothing") && is_command() => match split_statement(after) {
-                [Token::Literal(code)] => self.add_code(code.as_bytes(), depth + 1),
+                [Token::Literal(code)] => self.add_code(code.as_bytes(), depth + 1, context),
                 [Token::Literal(code), _, language] | [_, language, Token::Literal(code)] if is_plpgsql(language) => {
-                    self.add_code(code.as_bytes(), depth + 1)
+                    self.add_code(code.as_bytes(), depth + 1, context)
                 }
                 _ => None,
             },
             // A later statement may call the function that this one defines.
             "as" => match after.first() {
                 Some(Token::Literal(code)) if is_in_function_definition(before) => {
-                    self.add_code(code.as_bytes(), depth + 1)
+                    self.add_code(code.as_bytes(), depth + 1, context)
                 }
                 _ => Some(Change::None),
             },
             "execute" if !is_command() && is_inert_execute(before, after) => Some(Change::None),
             "execute" if depth == 0 => match find_prepared_text(next_word?.as_bytes())? {
-                Source::Text(text) => self.add_code(&text, depth + 1),
+                Source::Text(text) => self.add_code(&text, depth + 1, context),
                 _ => None,
             },
-            "execute" => list_templates(tokens, after)?.iter().try_fold(Change::None, |change, template| {
-                let min_change = if template.contains(TRIGGER_ARGUMENT) { Change::Named } else { Change::None };
-                Some(self.add_code(template.as_bytes(), depth + 1)?.max(min_change).max(change))
-            }),
+            "execute" => {
+                let trigger_arguments = context.trigger_arguments.filter(|_| depth == FUNCTION_BODY_DEPTH);
+                self.add_templates(&list_templates(tokens, after, trigger_arguments)?, depth + 1, context)
+            }
             "ts_rewrite" if split_call(&tokens[index..]).is_some_and(|(_, arguments, _)| arguments.len() == 3) => {
                 Some(Change::None)
             }
@@ -144,9 +181,34 @@ impl CodeSummary {
                 let is_call = after.first() == Some(&Token::Symbol(b'(')) && !is_insert_target(before);
                 (!is_command() && !is_call).then_some(Change::None)
             }
+            _ if context.query_functions.iter().any(|function| function.name == word) => {
+                self.add_templates(&list_sql_arguments(&tokens[index..], context)?, depth + 1, context)
+            }
             _ => Some(Change::None),
         }
     }
+
+    unsafe fn add_templates(&mut self, templates: &[String], depth: usize, context: CodeContext) -> Option<Change> {
+        templates.iter().try_fold(Change::None, |change, template| {
+            Some(self.add_code(template.as_bytes(), depth, context)?.max(change))
+        })
+    }
+}
+
+/// Returns the SQL that a call of a `QueryFunction` at the start of `tokens` may run, or `None` if that is unknown.
+fn list_sql_arguments(tokens: &[Token], context: CodeContext) -> Option<Vec<String>> {
+    let Some((name, arguments, _)) = split_call(tokens) else { return Some(Vec::new()) };
+    let overloads = context.query_functions.iter().filter(|function| function.name == name);
+    let indexes = overloads
+        .filter(|function| function.argument_count == arguments.len())
+        .flat_map(|function| function.sql_argument_indexes);
+    let build_argument = |argument: &[Token]| match get_operand(argument) {
+        Some(Token::Literal(text)) => Some(text.clone()),
+        // The call is that of another overload.
+        Some(Token::Integer(_)) => Some(String::new()),
+        _ => build_template(argument, None),
+    };
+    indexes.filter_map(|&index| arguments.get(index)).map(|argument| build_argument(argument)).collect()
 }
 
 fn is_dynamic_name(token: &Token) -> bool {

@@ -6,12 +6,12 @@ use super::tokens::{Token, get_depth_change, is_command_start, split_call, split
 pub const DYNAMIC_NAME: &str = "waterline_dynamic_name";
 /// Stands for a value that dynamic SQL computes.
 const DYNAMIC_VALUE: &str = " $1 ";
-/// Stands for an unquoted argument of CREATE TRIGGER, which may be any text but is the same for all rows. Contains `DYNAMIC_NAME`.
-pub const TRIGGER_ARGUMENT: &str = "waterline_dynamic_name_argument";
 const RAISE_LEVELS: [&str; 6] = ["debug", "log", "info", "notice", "warning", "exception"];
 
 /// `after` follows an EXECUTE in `code`. Returns each text that it may run, if all consist of constants and placeholders.
-pub fn list_templates(code: &[Token], after: &[Token]) -> Option<Vec<String>> {
+/// `trigger_arguments` is the initial value of `TG_ARGV`, if known.
+pub fn list_templates(code: &[Token], after: &[Token], trigger_arguments: Option<&[String]>) -> Option<Vec<String>> {
+    let trigger_arguments = trigger_arguments.filter(|_| !may_assign_trigger_arguments(code));
     let mut depth = 0;
     let is_end = |token: &Token| {
         depth += get_depth_change(token);
@@ -21,7 +21,19 @@ pub fn list_templates(code: &[Token], after: &[Token]) -> Option<Vec<String>> {
         [variable @ (Token::Name(_) | Token::Keyword(_))] => list_assigned_expressions(code, variable.get_word()?)?,
         expression => vec![expression],
     };
-    expressions.into_iter().map(build_template).collect()
+    expressions.into_iter().map(|expression| build_template(expression, trigger_arguments)).collect()
+}
+
+/// Returns whether `code` may assign `TG_ARGV` or an element of it, or declare another variable with that name.
+fn may_assign_trigger_arguments(code: &[Token]) -> bool {
+    (0..code.len()).filter(|&index| code[index].is_word(&["tg_argv"])).any(|index| {
+        let (before, after) = (&code[..index], &code[index + 1..]);
+        let mut statement = before.iter().rev().take_while(|token| **token != Token::Symbol(b';'));
+        let is_element = after.first() == Some(&Token::Symbol(b'['));
+        is_command_start(before, after)
+            || before.last() == Some(&Token::Symbol(b'.'))
+            || !is_element && statement.any(|token| token.is_word(&["declare", "into", "call", "for"]))
+    })
 }
 
 /// Returns every value of the variable `name`, if the outermost block of `code` declares it, and each other occurrence is an
@@ -53,21 +65,24 @@ fn list_assigned_expressions<'a>(code: &'a [Token], name: &str) -> Option<Vec<&'
     is_declared.then_some(expressions)
 }
 
-fn build_template(expression: &[Token]) -> Option<String> {
+/// Returns the value of `expression`, if it consists of constants and placeholders.
+pub fn build_template(expression: &[Token], trigger_arguments: Option<&[String]>) -> Option<String> {
     let build_part = |part: &[Token]| match (part, split_call(part)) {
         ([Token::Literal(text)], _) => Some(text.clone()),
-        (_, Some(("format", arguments, []))) => expand_format(&arguments),
-        _ => get_placeholder(part).map(str::to_owned),
+        (_, Some(("format", arguments, []))) => expand_format(&arguments, trigger_arguments),
+        _ => get_placeholder(part, trigger_arguments).map(str::to_owned),
     };
     split_list(expression, Token::Concatenation).into_iter().map(build_part).collect()
 }
 
-/// Returns the placeholder for `expression`, if its result is a single name or value, or a trigger's argument.
-fn get_placeholder(expression: &[Token]) -> Option<&'static str> {
+/// Returns the placeholder for `expression`, if its result is a single name or value. An element of `TG_ARGV` gives its text.
+fn get_placeholder<'a>(expression: &[Token], trigger_arguments: Option<&'a [String]>) -> Option<&'a str> {
     match (expression, split_call(expression)) {
         ([variable], _) if variable.is_word(&["tg_table_name", "tg_table_schema", "tg_relname"]) => Some(DYNAMIC_NAME),
-        ([array, Token::Symbol(b'['), Token::Other, Token::Symbol(b']')], _) if array.is_word(&["tg_argv"]) => {
-            Some(TRIGGER_ARGUMENT)
+        ([array, Token::Symbol(b'['), Token::Integer(index), Token::Symbol(b']')], _)
+            if array.is_word(&["tg_argv"]) =>
+        {
+            Some(trigger_arguments?.get(*index).map_or("", String::as_str))
         }
         ([_, Token::Cast, target], _) if target.is_word(&["regclass"]) => Some(DYNAMIC_NAME),
         (_, Some(("quote_ident", _, []))) => Some(DYNAMIC_NAME),
@@ -77,7 +92,7 @@ fn get_placeholder(expression: &[Token]) -> Option<&'static str> {
 }
 
 /// `arguments` are those of a call of `format`.
-fn expand_format(arguments: &[&[Token]]) -> Option<String> {
+fn expand_format(arguments: &[&[Token]], trigger_arguments: Option<&[String]>) -> Option<String> {
     let [Token::Literal(format)] = arguments.first()? else { return None };
     let (mut template, mut rest, mut argument_index) = (String::new(), format.as_str(), 0);
     while let Some((text, specifier)) = rest.split_once('%') {
@@ -96,7 +111,7 @@ fn expand_format(arguments: &[&[Token]]) -> Option<String> {
         template.push_str(match rest.bytes().next()? {
             b'I' => DYNAMIC_NAME,
             b'L' => DYNAMIC_VALUE,
-            b's' => get_placeholder(arguments.get(argument_index)?)?,
+            b's' => get_placeholder(arguments.get(argument_index)?, trigger_arguments)?,
             _ => return None,
         });
         rest = &rest[1..];

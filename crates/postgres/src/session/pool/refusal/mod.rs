@@ -7,8 +7,11 @@
 //! [`waterline_ipc::refused_statements`], for pooled and dedicated backends alike.
 
 mod arguments;
+mod assignments;
+mod c_functions;
 mod code;
 mod dynamic_sql;
+mod node_trees;
 mod repetitions;
 mod setting_changes;
 mod skipped_messages;
@@ -24,6 +27,8 @@ use pgrx::pg_sys::{self, NodeTag};
 use waterline_ipc::dispatch::{INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT};
 use waterline_ipc::refused_statements::{Arguments, RefusedStatements, Source, Statement, TOP_NESTING_LEVEL};
 
+pub use self::assignments::record_assignment;
+pub use self::repetitions::observe_reply;
 pub use self::skipped_messages::end_recording;
 use super::output::find_field;
 use super::{block, interrupts};
@@ -38,12 +43,7 @@ static DEADLINE: BackendLocal<Cell<Option<Instant>>> = BackendLocal::new(Cell::n
 
 static STATEMENTS: BackendLocal<RefCell<RefusedStatements>> = BackendLocal::new(RefCell::new(RefusedStatements::EMPTY));
 
-/// The statements that have assigned a parameter for the session in the open transaction. A refusal would roll them back.
-static ASSIGNMENTS: BackendLocal<RefCell<RefusedStatements>> =
-    BackendLocal::new(RefCell::new(RefusedStatements::EMPTY));
-/// The start time of the message that last added to `ASSIGNMENTS`.
-static ASSIGNMENT_TIMESTAMP: BackendLocal<Cell<pg_sys::TimestampTz>> = BackendLocal::new(Cell::new(0));
-/// A refusal has failed the open subtransaction. Until a ROLLBACK TO, a COMMIT would roll back `ASSIGNMENTS`.
+/// A refusal has failed the open subtransaction. Until a ROLLBACK TO, a COMMIT would roll back the transaction's assignments.
 static IS_SAVEPOINT_REFUSED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn replace_statements(statements: RefusedStatements) -> RefusedStatements {
@@ -61,9 +61,7 @@ unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::T
     if matches!(event, XACT_EVENT_COMMIT | XACT_EVENT_ABORT) {
         STATEMENTS.borrow_mut().end_transaction(TOP_NESTING_LEVEL, event == XACT_EVENT_COMMIT);
         IS_SAVEPOINT_REFUSED.set(false);
-        if ASSIGNMENT_TIMESTAMP.take() != 0 {
-            ASSIGNMENTS.take();
-        }
+        assignments::discard_assignments(TOP_NESTING_LEVEL);
     }
 }
 
@@ -75,12 +73,15 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     _argument: *mut c_void,
 ) {
     use pg_sys::SubXactEvent::{SUBXACT_EVENT_ABORT_SUB, SUBXACT_EVENT_COMMIT_SUB, SUBXACT_EVENT_START_SUB};
+    let nesting_level = pg_sys::GetCurrentTransactionNestLevel();
     // ROLLBACK TO restarts the savepoint's subtransaction.
     if event == SUBXACT_EVENT_START_SUB {
         IS_SAVEPOINT_REFUSED.set(false);
+        assignments::discard_assignments(nesting_level);
+    } else if event == SUBXACT_EVENT_COMMIT_SUB {
+        assignments::commit_assignments(nesting_level);
     }
     if matches!(event, SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB) {
-        let nesting_level = pg_sys::GetCurrentTransactionNestLevel();
         STATEMENTS.borrow_mut().end_transaction(nesting_level, event == SUBXACT_EVENT_COMMIT_SUB);
     }
 }
@@ -125,31 +126,22 @@ unsafe fn build_statement(text: &[u8], portal: Option<&pg_sys::PortalData>) -> S
     Statement { source: Source::Text(Bytes::copy_from_slice(text)), arguments }
 }
 
-/// Returns the statements of the portals that an Execute message has yet to start. A held cursor has already run its query.
-unsafe fn list_unstarted_statements() -> Vec<Statement> {
+/// Returns the names and statements of the portals that have yet to return a row. A held cursor has already run its query.
+unsafe fn list_unstarted_portals() -> Vec<(Bytes, Statement)> {
+    use pg_sys::PortalStatus::{PORTAL_ACTIVE, PORTAL_READY};
     let is_unstarted = |portal: &&pg_sys::PortalData| {
-        let is_ready = portal.visible && portal.status == pg_sys::PortalStatus::PORTAL_READY;
+        let is_named = *portal.name != 0;
+        let is_open = portal.status == PORTAL_READY || portal.status == PORTAL_ACTIVE && is_named;
         // A portal that returns no rows is always at its end, and is no longer ready once it has run.
         let has_run = !portal.atStart || portal.atEnd && portal.strategy != pg_sys::PortalStrategy::PORTAL_MULTI_QUERY;
-        is_ready && !has_run && portal.holdStore.is_null()
+        portal.visible && is_open && !has_run && portal.holdStore.is_null()
+    };
+    let describe_portal = |portal: &pg_sys::PortalData| {
+        let name = Bytes::copy_from_slice(CStr::from_ptr(portal.name).to_bytes());
+        (name, build_statement(CStr::from_ptr(portal.sourceText).to_bytes(), Some(portal)))
     };
     let portals: Vec<_> = block::iter_portals().filter(is_unstarted).collect();
-    portals
-        .into_iter()
-        .map(|portal| build_statement(CStr::from_ptr(portal.sourceText).to_bytes(), Some(portal)))
-        .collect()
-}
-
-/// Must run before a statement assigns a parameter for the session.
-pub unsafe fn record_assignment() {
-    let (is_in_block, timestamp) = (pg_sys::IsTransactionBlock(), pg_sys::GetCurrentStatementStartTimestamp());
-    // The gateway records all of a buffered batch.
-    if (is_in_block || !super::is_batch_buffered())
-        && ASSIGNMENT_TIMESTAMP.replace(timestamp) != timestamp
-        && let Some(statement) = describe_statement()
-    {
-        ASSIGNMENTS.borrow_mut().insert_statement(statement, is_in_block);
-    }
+    portals.into_iter().map(describe_portal).collect()
 }
 
 pub fn is_refusing() -> bool {
@@ -187,20 +179,20 @@ unsafe fn record_failed_message() {
     } else {
         IS_SAVEPOINT_REFUSED.set(true);
     }
+    // The failed or a skipped message may be an Execute, which has no text, or a FETCH.
+    for (name, statement) in list_unstarted_portals() {
+        STATEMENTS.borrow_mut().insert_portal(name, statement, is_in_block);
+    }
     if !super::is_batch_buffered() {
         let statement = describe_statement();
         skipped_messages::begin_recording(statement.as_ref().map(|statement| statement.source.clone()), is_in_block);
         statement.into_iter().for_each(|statement| STATEMENTS.borrow_mut().insert_statement(statement, is_in_block));
     }
-    // The skipped messages may include an Execute, which has no text.
-    for statement in list_unstarted_statements() {
-        STATEMENTS.borrow_mut().insert_statement(statement, is_in_block);
-    }
 }
 
 #[cold]
 fn record_lost_assignments(is_in_block: bool) {
-    for (_, statement) in ASSIGNMENTS.take().list_pending_statements() {
+    for statement in assignments::take_statements() {
         STATEMENTS.borrow_mut().insert_statement(statement, is_in_block);
     }
 }

@@ -3,12 +3,15 @@
 //! **Invariant.** A statement counts unless its own code is harmless (`code`), and names nothing from which the catalog leads to code
 //! that is not.
 
-use std::collections::BTreeSet;
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
 
-use super::code::{Change, CodeSummary, summarize_code, summarize_function_body};
+use super::c_functions::{QueryFunction, get_sql_argument_indexes, may_assign_parameter};
+use super::code::{Change, CodeContext, CodeSummary, summarize_code, summarize_function_body};
+use super::node_trees::summarize_tree;
 use super::tokens::decode_text;
 use crate::pg::ffi;
 use crate::transaction::catalog::{self, ATTRIBUTE_DEFAULT, CLASS, Catalog, FIRST_USER_OID, get_form};
@@ -20,8 +23,6 @@ const DDL_WORDS: [&str; 10] =
     ["create", "alter", "drop", "comment", "grant", "revoke", "import", "refresh", "reindex", "security"];
 /// A function in any other language counts as a change. One in C has its symbol as its source.
 const KNOWN_LANGUAGES: [&CStr; 4] = [c"internal", c"c", c"sql", c"plpgsql"];
-/// The symbols of the functions in C that assign a parameter, of `pg_trgm` and `isn`.
-const ASSIGNING_SYMBOLS: [&[u8]; 2] = [b"set_limit", b"accept_weak_input"];
 const FUNCTION: u32 = 1255;
 const TYPE: u32 = 1247;
 const CONSTRAINT: u32 = catalog::constraints::CONSTRAINT.to_u32();
@@ -71,71 +72,87 @@ impl Pattern {
 
 #[derive(Default)]
 struct CatalogSummary {
-    /// The objects that have a change of a setting themselves.
-    objects: Vec<Object>,
-    /// The source of each other function.
-    sources: Vec<(Oid, CodeSummary)>,
+    /// The code of the objects. One object may have several entries.
+    sources: Vec<(Object, CodeSummary)>,
+    query_functions: Vec<QueryFunction>,
+    /// The body of each trigger function whose dynamic SQL may depend on `TG_ARGV`. Each of its triggers has its own source.
+    trigger_bodies: BTreeMap<u32, Vec<u8>>,
     /// The referencing and the referenced table of each foreign key whose action writes to the former.
     foreign_keys: Vec<(Oid, Oid)>,
 }
 
-/// `tree` is the text of a `pg_node_tree`. `pg_depend` omits its calls of built-in functions.
-fn get_tree_change(tree: &str) -> Change {
-    let call = format!(":funcid {} ", pg_sys::F_SET_CONFIG);
-    let get_call_change = |call: &str| match split_nodes(call.split_once(":args (").map_or("", |(_, list)| list))[..] {
-        [_, _, is_local] if is_local.starts_with("{CONST ") && is_local.contains(":constvalue 1 [ 1 ") => Change::None,
-        [name, ..] if name.starts_with("{CONST ") => Change::Named,
-        _ => Change::Unnamed,
+/// Returns an empty text for NULL.
+unsafe fn get_column_text<'a>(catalog: &Catalog, row: HeapTuple, attribute_number: u32) -> &'a [u8] {
+    catalog.get_value(row, attribute_number as usize - 1).map_or(&[], |value| ffi::get_varlena_bytes(value))
+}
+
+unsafe fn list_query_functions() -> Vec<QueryFunction> {
+    let catalog = Catalog::open(FUNCTION, pg_sys::AccessShareLock);
+    let describe_function = |row| {
+        let sql_argument_indexes =
+            get_sql_argument_indexes(get_column_text(&catalog, row, pg_sys::Anum_pg_proc_prosrc))?;
+        let function = get_form::<pg_sys::FormData_pg_proc>(row);
+        let (name, argument_count) = (decode_text(function.proname.data.as_ptr()), function.pronargs as usize);
+        Some(QueryFunction { oid: function.oid, name, argument_count, sql_argument_indexes })
     };
-    tree.match_indices(&call).map(|(index, _)| get_call_change(&tree[index..])).max().unwrap_or_default()
+    list_user_rows(&catalog).into_iter().filter_map(describe_function).collect()
 }
 
-/// Returns the nodes of a list in a `pg_node_tree`. `list` follows its opening parenthesis, and may continue beyond its end.
-fn split_nodes(list: &str) -> Vec<&str> {
-    let (mut nodes, mut depth, mut start_index, mut bytes) = (Vec::new(), 0, 0, list.bytes().enumerate());
-    while let Some((index, byte)) = bytes.next() {
-        match (byte, depth) {
-            (b'\\', _) => _ = bytes.next(),
-            (b')', 0) => break,
-            (b'{', 0) => (depth, start_index) = (1, index),
-            (b'{', _) => depth += 1,
-            (b'}', _) => {
-                depth -= 1;
-                nodes.extend((depth == 0).then(|| &list[start_index..=index]));
-            }
-            _ => {}
-        }
+unsafe fn summarize_function(
+    function: &pg_sys::FormData_pg_proc,
+    library: &[u8],
+    body: &[u8],
+    context: CodeContext,
+) -> CodeSummary {
+    let language = CStr::from_ptr(pg_sys::get_language_name(function.prolang, false));
+    if !KNOWN_LANGUAGES.contains(&language) || language == c"c" && may_assign_parameter(function, library, body) {
+        return CodeSummary::from_change(Change::Unnamed);
     }
-    nodes
+    summarize_function_body(body, context)
 }
 
-unsafe fn read_catalog_summary(min_change: Change) -> CatalogSummary {
-    let CatalogSummary { mut objects, mut sources, mut foreign_keys } = CatalogSummary::default();
+unsafe fn read_catalog_summary() -> CatalogSummary {
+    let mut summary = CatalogSummary { query_functions: list_query_functions(), ..CatalogSummary::default() };
+    let context = CodeContext { query_functions: &summary.query_functions, trigger_arguments: None };
     for catalog in EXPRESSION_CATALOGS.map(|oid| Catalog::open(oid, pg_sys::AccessShareLock)) {
-        let columns = catalog.get_columns().iter().enumerate();
-        let tree_columns = columns.filter(|(_, column)| column.atttypid == pg_sys::PG_NODE_TREEOID);
+        let tree_columns = catalog.get_columns().iter().filter(|column| column.atttypid == pg_sys::PG_NODE_TREEOID);
         for row in list_user_rows(&catalog) {
-            let get_text = |column| Some(ffi::get_varlena_bytes(catalog.get_value(row, column)?));
-            let mut trees = tree_columns.clone().filter_map(|(column, _)| get_text(column));
-            let mut has_change = trees.any(|tree| get_tree_change(&String::from_utf8_lossy(tree)) >= min_change);
-            let oid = catalog.get_object_oid(row).into();
-            if Oid::from(catalog.oid) == pg_sys::ProcedureRelationId {
-                let language = pg_sys::get_language_name(get_form::<pg_sys::FormData_pg_proc>(row).prolang, false);
-                let body = get_text(pg_sys::Anum_pg_proc_prosrc as usize - 1).unwrap_or_default();
-                let source = summarize_function_body(body);
-                has_change |= min_change == Change::Named && ASSIGNING_SYMBOLS.contains(&body);
-                has_change |= !KNOWN_LANGUAGES.contains(&CStr::from_ptr(language)) || source.change >= min_change;
-                sources.extend((!has_change).then_some((oid, source)));
+            let get_text = |attribute_number| get_column_text(&catalog, row, attribute_number);
+            let trees = tree_columns.clone().map(|column| String::from_utf8_lossy(get_text(column.attnum as u32)));
+            let mut sources: Vec<_> = trees.flat_map(|tree| summarize_tree(&tree, context)).collect();
+            let object = Object::new(catalog.oid.into(), catalog.get_object_oid(row).into(), false);
+            match catalog.oid {
+                FUNCTION => {
+                    let function = get_form::<pg_sys::FormData_pg_proc>(row);
+                    let body = get_text(pg_sys::Anum_pg_proc_prosrc);
+                    let source = summarize_function(function, get_text(pg_sys::Anum_pg_proc_probin), body, context);
+                    let is_unknown_trigger =
+                        function.prorettype == pg_sys::TRIGGEROID && source.change == Change::Unnamed;
+                    if is_unknown_trigger && source.words.contains("tg_argv") {
+                        summary.trigger_bodies.insert(object.oid, body.into());
+                    }
+                    sources.push(source);
+                }
+                TRIGGER => {
+                    let trigger = get_form::<pg_sys::FormData_pg_trigger>(row);
+                    if let Some(body) = summary.trigger_bodies.get(&trigger.tgfoid.to_u32()) {
+                        let arguments = String::from_utf8_lossy(get_text(pg_sys::Anum_pg_trigger_tgargs));
+                        let arguments: Vec<_> = arguments.split_terminator('\0').map(str::to_owned).collect();
+                        let context = CodeContext { trigger_arguments: Some(&arguments), ..context };
+                        sources.push(summarize_function_body(body, context));
+                    }
+                }
+                CONSTRAINT => {
+                    let constraint = get_form::<catalog::constraints::ConstraintForm>(row);
+                    let tables = (constraint.conrelid, constraint.confrelid);
+                    summary.foreign_keys.extend(constraint.has_writing_action().then_some(tables));
+                }
+                _ => {}
             }
-            if catalog.oid == CONSTRAINT {
-                let constraint = get_form::<catalog::constraints::ConstraintForm>(row);
-                let tables = (constraint.conrelid, constraint.confrelid);
-                foreign_keys.extend(constraint.has_writing_action().then_some(tables));
-            }
-            objects.extend(has_change.then(|| Object::new(catalog.oid.into(), oid, false)));
+            summary.sources.extend(sources.into_iter().map(|source| (object, source)));
         }
     }
-    CatalogSummary { objects, sources, foreign_keys }
+    summary
 }
 
 /// Returns the relations to which `object`, a rule, trigger, default, constraint or policy, belongs.
@@ -175,12 +192,16 @@ unsafe fn list_users(object: Object, summary: &CatalogSummary) -> Vec<Object> {
     users
 }
 
-/// Returns the patterns of the statements that may change a setting through the catalog. Returns `None` if any statement may, as
-/// through an operator, a cast or a domain.
-unsafe fn list_changing_patterns(min_change: Change) -> Option<Vec<Pattern>> {
-    let mut summary = read_catalog_summary(min_change);
+/// Returns the patterns of the statements that may run code for which `has_change` holds, through the catalog. Returns `None` if any
+/// statement may, as through an operator, a cast or a domain.
+unsafe fn list_changing_patterns(
+    summary: &CatalogSummary,
+    has_change: impl Fn(&CodeSummary) -> bool,
+) -> Option<Vec<Pattern>> {
+    let changing_sources = summary.sources.iter().filter(|(_, source)| has_change(source));
+    let mut objects: Vec<_> = changing_sources.map(|&(object, _)| object).collect();
     let (mut patterns, mut visited_objects) = (Vec::new(), BTreeSet::new());
-    while let Some(object) = summary.objects.pop() {
+    while let Some(object) = objects.pop() {
         if !visited_objects.insert(object) {
             continue;
         }
@@ -195,17 +216,20 @@ unsafe fn list_changing_patterns(min_change: Change) -> Option<Vec<Pattern>> {
                 let Some(name) = get_name(object.oid.into()).as_ref().map(|name| decode_text(name)) else {
                     continue;
                 };
-                let required_words: &[&str] = if object.needs_write { &WRITE_WORDS } else { &[] };
-                add_pattern(&name, required_words);
-                let users = list_users(object, &summary);
-                summary.objects.extend(users);
+                if object.catalog == FUNCTION && summary.trigger_bodies.contains_key(&object.oid) {
+                    // Only a new trigger has unknown arguments.
+                    add_pattern(&name, &["trigger"]);
+                } else {
+                    add_pattern(&name, if object.needs_write { &WRITE_WORDS } else { &[] });
+                    objects.extend(list_users(object, summary));
+                }
             }
             REWRITE | TRIGGER | ATTRIBUTE_DEFAULT | CONSTRAINT | POLICY => {
                 // TRUNCATE CASCADE also follows foreign keys without an action.
                 if object.catalog == TRIGGER {
                     add_pattern("truncate", &["cascade"]);
                 }
-                summary.objects.extend(Some(list_owners(object)).filter(|owners| !owners.is_empty())?);
+                objects.extend(Some(list_owners(object)).filter(|owners| !owners.is_empty())?);
             }
             EVENT_TRIGGER => {
                 add_pattern("", &DDL_WORDS);
@@ -215,14 +239,46 @@ unsafe fn list_changing_patterns(min_change: Change) -> Option<Vec<Pattern>> {
         }
         let is_caller = |source| patterns[first_new_index..].iter().any(|pattern| pattern.matches_code(source));
         let callers = summary.sources.iter().filter(|(_, source)| is_caller(source));
-        summary.objects.extend(callers.map(|&(oid, _)| Object::new(FUNCTION.into(), oid, false)));
+        objects.extend(callers.map(|&(object, _)| object));
     }
     Some(patterns)
 }
 
-/// Returns whether any of `texts` may make a change of at least `min_change`. Must run in a transaction.
-pub unsafe fn may_change_settings<'a>(texts: impl IntoIterator<Item = &'a [u8]>, min_change: Change) -> bool {
-    let Some(patterns) = ffi::with_temporary_context(|| list_changing_patterns(min_change)) else { return true };
-    let mut summaries = texts.into_iter().map(|text| summarize_code(text));
-    summaries.any(|code| code.change >= min_change || patterns.iter().any(|pattern| pattern.matches_code(&code)))
+impl CatalogSummary {
+    unsafe fn summarize_statement(&self, text: &[u8]) -> CodeSummary {
+        summarize_code(text, CodeContext { query_functions: &self.query_functions, trigger_arguments: None })
+    }
+
+    /// Returns whether any of `statements` may run code for which `has_change` holds.
+    unsafe fn may_reach_change(
+        &self,
+        statements: impl IntoIterator<Item = impl Borrow<CodeSummary>>,
+        has_change: impl Fn(&CodeSummary) -> bool,
+    ) -> bool {
+        let Some(patterns) = ffi::with_temporary_context(|| list_changing_patterns(self, &has_change)) else {
+            return true;
+        };
+        let is_match = |code: &CodeSummary| has_change(code) || patterns.iter().any(|each| each.matches_code(code));
+        statements.into_iter().any(|code| is_match(code.borrow()))
+    }
+}
+
+/// Returns whether any of `texts` may change a setting. Must run in a transaction.
+pub unsafe fn may_change_settings<'a>(texts: impl IntoIterator<Item = &'a [u8]>) -> bool {
+    let summary = ffi::with_temporary_context(|| read_catalog_summary());
+    let statements = texts.into_iter().map(|text| summary.summarize_statement(text));
+    summary.may_reach_change(statements, |code| code.change != Change::None)
+}
+
+/// Returns the parameters that `text` may assign for the session, or `None` if they are unknown. Must run in a transaction.
+pub unsafe fn list_reachable_parameters(text: &[u8]) -> Option<BTreeSet<String>> {
+    let summary = ffi::with_temporary_context(|| read_catalog_summary());
+    let statement = summary.summarize_statement(text);
+    if summary.may_reach_change([&statement], |code| code.change == Change::Unnamed) {
+        return None;
+    }
+    let sources = summary.sources.iter().map(|(_, source)| source).chain([&statement]);
+    let mut names: BTreeSet<_> = sources.flat_map(|source| &source.parameter_names).cloned().collect();
+    names.retain(|name| summary.may_reach_change([&statement], |code| code.parameter_names.contains(name)));
+    Some(names)
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pgrx::pg_guard;
-use pgrx::pg_sys::{self, MemoryContext, MemoryContextCallback};
+use pgrx::pg_sys;
 use waterline_ipc::refused_statements::Source;
 
-use super::super::{protocol, unnamed};
+use super::super::{protocol, register_reset_callback, unnamed};
 use super::{STATEMENTS, find_prepared_text, get_plan_text};
 use crate::pg::ffi::{self, call_guarded};
 use crate::pg::local::BackendLocal;
@@ -46,18 +46,11 @@ struct Failure {
 
 static FAILURE: BackendLocal<RefCell<Option<Failure>>> = BackendLocal::new(RefCell::new(None));
 
-unsafe fn register_callback(context: MemoryContext, function: unsafe extern "C-unwind" fn(*mut c_void)) {
-    let callback =
-        pg_sys::MemoryContextAllocZero(context, size_of::<MemoryContextCallback>()).cast::<MemoryContextCallback>();
-    (*callback).func = Some(function);
-    pg_sys::MemoryContextRegisterResetCallback(context, callback);
-}
-
 /// Must run while PostgreSQL reports the error of a message, whose statement is `source`.
 pub unsafe fn begin_recording(source: Option<Source>, is_in_block: bool) {
     end_recording();
     FAILURE.replace(Some(Failure { source, is_in_block, input: None }));
-    register_callback(pg_sys::MessageContext, insert_flush);
+    register_reset_callback(pg_sys::MessageContext, insert_flush);
 }
 
 /// Must run before each ReadyForQuery.
@@ -85,7 +78,7 @@ unsafe extern "C-unwind" fn insert_flush(_argument: *mut c_void) {
     FAILURE.borrow_mut().iter_mut().for_each(|failure| failure.input = Some(input.slice(FLUSH_MESSAGE.len()..)));
     protocol::set_input(input);
     // This reset has already deleted the children.
-    register_callback(ffi::create_context(pg_sys::MessageContext, c"Skipped messages"), record_messages);
+    register_reset_callback(ffi::create_context(pg_sys::MessageContext, c"Skipped messages"), record_messages);
 }
 
 #[pg_guard]

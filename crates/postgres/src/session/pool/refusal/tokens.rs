@@ -17,6 +17,7 @@ const UIDENT: c_int = 259;
 const SCONST: c_int = 261;
 const USCONST: c_int = 262;
 const OPERATOR: c_int = 265;
+const ICONST: c_int = 266;
 const PARAM: c_int = 267;
 const TYPECAST: c_int = 268;
 const COLON_EQUALS: c_int = 270;
@@ -27,6 +28,7 @@ pub enum Token {
     Keyword(String),
     Name(String),
     Literal(String),
+    Integer(usize),
     /// `$n`
     Parameter(usize),
     Symbol(u8),
@@ -118,6 +120,7 @@ pub unsafe fn scan_tokens(text: &[u8]) -> Option<Vec<Token>> {
                 IDENT => Token::Name(decode_text(value.str_)),
                 SCONST => Token::Literal(decode_text(value.str_)),
                 OPERATOR if CStr::from_ptr(value.str_) == c"||" => Token::Concatenation,
+                ICONST => Token::Integer(value.ival as usize),
                 PARAM => Token::Parameter(value.ival as usize),
                 TYPECAST => Token::Cast,
                 COLON_EQUALS => Token::Assignment,
