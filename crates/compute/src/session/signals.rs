@@ -124,6 +124,7 @@ impl Signals {
             queue.handle.set_cancel_request(number == process::Signal::INT);
             // This fails only if the backend has exited.
             let _ = process::Pid::from_raw(pid).map(|pid| process::kill_process(pid, number));
+            waterline_types::fail_points::pause_if_enabled("backend_signaled");
         }
         Box::pin(tokio::time::sleep(TERMINATION_TIMEOUT)).await;
         End::default()
