@@ -19,8 +19,12 @@ use super::state::Migration;
 pub const SLOT_FILE: &str = "slot.json";
 const RECEIVER_LOG_FILE: &str = "receiver.log";
 const LOG_BYTES: u64 = 64 << 10;
-/// The header repeats the highest confirmation of all earlier connections.
-const HEADER_BYTES: usize = 64;
+/// The header's first line repeats the highest confirmation of all earlier connections, and its second line the highest
+/// one that the current connection may have overwritten.
+const HEADER_LINE_BYTES: usize = 64;
+const HEADER_BYTES: u64 = 2 * HEADER_LINE_BYTES as u64;
+const EARLIER_CONNECTIONS_LINE: usize = 0;
+const CURRENT_CONNECTION_LINE: usize = 1;
 const CONFIRMATION_PREFIX: &str = ", flush to ";
 
 #[derive(Serialize, Deserialize)]
@@ -38,9 +42,9 @@ async fn fetch_publication_version(migration: &Migration) -> Result<String> {
     migration.source.run_script(&query).await
 }
 
-fn write_header(file: &File, confirmed_lsn: u64) -> Result<()> {
-    let text = format!("earlier connections{CONFIRMATION_PREFIX}{}\n", format_lsn(confirmed_lsn));
-    Ok(file.write_all_at(format!("{text:>HEADER_BYTES$}").as_bytes(), 0)?)
+fn write_header_line(file: &File, line_index: usize, confirmed_lsn: u64) -> Result<()> {
+    let text = format!("header{CONFIRMATION_PREFIX}{}\n", format_lsn(confirmed_lsn));
+    Ok(file.write_all_at(format!("{text:>HEADER_LINE_BYTES$}").as_bytes(), (line_index * HEADER_LINE_BYTES) as u64)?)
 }
 
 /// Creates the slot for the new publication, and saves the initial state of both.
@@ -51,7 +55,7 @@ pub async fn create_recorded_slot(migration: &Migration) -> Result<()> {
     let start_lsn = parse_lsn(&migration.source.run_script(&query).await?)?;
     let file = File::create(migration.directory.path.join(RECEIVER_LOG_FILE))?;
     file.write_all_at(&vec![b'\n'; LOG_BYTES as usize], 0)?;
-    write_header(&file, start_lsn)?;
+    write_header_line(&file, EARLIER_CONNECTIONS_LINE, start_lsn)?;
     file.sync_all()?;
     migration.directory.write_json(SLOT_FILE, &state)
 }
@@ -70,23 +74,24 @@ fn check_receiver_log(migration: &Migration) -> Result<u64> {
     let text = String::from_utf8_lossy(&bytes);
     let parse_confirmation = |line: &str| parse_lsn(line.split_once(CONFIRMATION_PREFIX)?.1.split(' ').next()?).ok();
     let lines = text.trim_end().lines();
-    let confirmed_lsn = lines
+    // A connection's own confirmations follow its start, so they would hide a gap before it.
+    let earlier_lsn = lines
         .clone()
-        .filter_map(parse_confirmation)
-        .max()
+        .nth(EARLIER_CONNECTIONS_LINE)
+        .and_then(parse_confirmation)
         .with_context(|| format!("{RECEIVER_LOG_FILE} has no header"))?;
-    let start_lsn = lines.filter_map(parse_start_lsn).max().unwrap_or_default();
+    let start_lsn = lines.clone().filter_map(parse_start_lsn).max().unwrap_or_default();
     ensure!(
-        start_lsn <= confirmed_lsn,
+        start_lsn <= earlier_lsn,
         PermanentError(format!(
             "another client has advanced or replaced the slot {}, so the changes from LSN {} to {} are missing; \
              abort the migration and start again",
             migration.plan.slot_name,
-            format_lsn(confirmed_lsn),
+            format_lsn(earlier_lsn),
             format_lsn(start_lsn)
         ))
     );
-    Ok(confirmed_lsn)
+    Ok(lines.filter_map(parse_confirmation).fold(earlier_lsn, u64::max))
 }
 
 /// Fails if the spool may lack a change that precedes its last one.
@@ -112,8 +117,8 @@ impl ReceiverLog {
     pub fn open_log(migration: &Migration) -> Result<Self> {
         let path = migration.directory.path.join(RECEIVER_LOG_FILE);
         let mut file = File::options().read(true).write(true).custom_flags(libc::O_DSYNC).open(path)?;
-        write_header(&file, check_receiver_log(migration)?)?;
-        file.seek(SeekFrom::Start(HEADER_BYTES as u64))?;
+        write_header_line(&file, EARLIER_CONNECTIONS_LINE, check_receiver_log(migration)?)?;
+        file.seek(SeekFrom::Start(HEADER_BYTES))?;
         Ok(Self { file })
     }
 
@@ -121,8 +126,8 @@ impl ReceiverLog {
     pub fn check_and_rewind(&mut self, migration: &Migration) -> Result<()> {
         let confirmed_lsn = check_receiver_log(migration)?;
         if self.file.stream_position()? > LOG_BYTES / 2 {
-            write_header(&self.file, confirmed_lsn)?;
-            self.file.seek(SeekFrom::Start(HEADER_BYTES as u64))?;
+            write_header_line(&self.file, CURRENT_CONNECTION_LINE, confirmed_lsn)?;
+            self.file.seek(SeekFrom::Start(HEADER_BYTES))?;
         }
         Ok(())
     }

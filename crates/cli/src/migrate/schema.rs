@@ -50,7 +50,7 @@ pub async fn compare_column_orders(migration: &Migration, target: &Connection) -
 }
 
 pub fn create_alteration_error(table: &Table) -> anyhow::Error {
-    create_schema_error(format!("{} was replaced, or a column of it altered", table.name))
+    create_schema_error(format!("{} was renamed or replaced, or a column of it altered", table.name))
 }
 
 fn compare_dumps(old_dump: &str, dump: &str) -> Result<()> {
@@ -96,7 +96,8 @@ impl Migration {
         let (verified_versions, table_count) = (self.read_verified_versions()?, tables.len());
         let mut rewritten_tables = Vec::new();
         for (old_table, table) in self.plan.tables.iter().zip(tables) {
-            let is_same_table = (old_table.oid, &old_table.columns) == (table.oid, &table.columns);
+            let is_same_table =
+                (old_table.oid, &old_table.name, &old_table.columns) == (table.oid, &table.name, &table.columns);
             match verified_versions.get(&table.oid).unwrap_or(&old_table.version).classify_rewrite(&table.version) {
                 RewriteEffect::None if is_same_table => {}
                 RewriteEffect::Unknown if is_same_table => rewritten_tables.push(table),

@@ -7,6 +7,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
+use waterline_migration::settings::quote_literal;
 use waterline_migration::source::{DISABLE_TRANSACTION_TIMEOUT, SourceError, parse_lsn};
 use waterline_migration::table::Table;
 
@@ -80,11 +81,15 @@ impl Snapshot {
     }
 
     /// Returns a script that runs `query` in the snapshot. It fails if `table` was truncated or rewritten since, which
-    /// hides rows from the snapshot or moves them to other pages.
+    /// hides rows from the snapshot or moves them to other pages, or if its name now belongs to another table.
     pub fn format_script(&self, table: &Table, query: &str) -> String {
         format!(
             "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{}'; LOCK ONLY {} IN ACCESS SHARE MODE;
+            SET LOCAL waterline_migration.table_name = {};
             DO $$ BEGIN
+                IF current_setting('waterline_migration.table_name')::regclass::oid <> {oid} THEN
+                    RAISE '% was renamed or replaced', current_setting('waterline_migration.table_name') USING ERRCODE = '42P01';
+                END IF;
                 IF {FINGERPRINT_EXPRESSION} <> '{}' THEN
                     RAISE 'another snapshot has the name of the exported one' USING ERRCODE = '55000';
                 END IF;
@@ -94,6 +99,7 @@ impl Snapshot {
             END $$; {query}",
             self.name,
             table.name,
+            quote_literal(&table.name),
             self.fingerprint,
             oid = table.oid
         )
