@@ -1,6 +1,6 @@
 //! Adapts utility statements to shared storage, before and after PostgreSQL runs them.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 
 use pgrx::pg_guard;
@@ -217,10 +217,16 @@ unsafe fn prepare_alter_table(statement: &pg_sys::AlterTableStmt) {
     }
 }
 
+/// Locks the sequence as PostgreSQL will, because the name may pass to another sequence during the wait.
 unsafe fn prepare_alter_sequence(statement: &pg_sys::AlterSeqStmt) {
-    if let Some(oid) = find_shared_relation(statement.sequence)
-        && pg_sys::object_ownercheck(pg_sys::RelationRelationId, oid, pg_sys::GetUserId())
-    {
+    let (mode, flags) = (pg_sys::ShareRowExclusiveLock as i32, pg_sys::RVROption::RVR_MISSING_OK);
+    pg_sys::RangeVarGetRelidExtended(statement.sequence, mode, flags, Some(check_relation_owner), null_mut());
+    if let Some(oid) = find_shared_relation(statement.sequence) {
         prepare_sequence_rewrite(oid);
     }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn check_relation_owner(name: *const RangeVar, oid: Oid, old_oid: Oid, argument: *mut c_void) {
+    pg_sys::RangeVarCallbackOwnsRelation(name, oid, old_oid, argument);
 }
