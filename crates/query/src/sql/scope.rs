@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use datafusion::common::{Column, JoinType};
-use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, lit};
 use pg_query::protobuf::WindowDef;
 use waterline_scalar::{Type, bail};
 
 use super::expression::WindowSpecification;
-use super::plan::{build_single_row, define_column, join_plans, project_plan};
+use super::plan::{append_columns, build_single_row, create_column, define_column, join_plans, project_plan};
 use super::relation::{Aggregation, Grouping};
 use super::value::Value;
 use super::window_calls::WindowCall;
@@ -258,7 +258,11 @@ impl Binder<'_> {
                 self.update_plan(|outer| join_plans(plan, outer, JoinType::Inner, conditions))
             }
             Deferred::Row { plan, conditions } => self.join_subquery(plan, JoinType::Left, conditions),
-            Deferred::Exists { column, plan, conditions } => {
+            Deferred::Exists { column, mut plan, conditions } => {
+                // DataFusion's `optimize_projections` panics on a mark join whose right input has no column.
+                if plan.schema().fields().is_empty() {
+                    plan = append_columns(plan, [define_column(&create_column("constant"), lit(true))])?;
+                }
                 self.join_subquery(plan, JoinType::LeftMark, conditions)?;
                 self.update_plan(|plan| {
                     let mut columns: Vec<_> = plan.schema().columns().into_iter().map(Expr::Column).collect();

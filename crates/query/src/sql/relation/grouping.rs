@@ -1,5 +1,7 @@
 //! GROUP BY. With several grouping sets, each row is repeated for each set, with NULL for the keys outside it.
 
+use std::collections::HashMap;
+
 use datafusion::common::JoinType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
@@ -7,11 +9,11 @@ use pg_query::protobuf::{GroupingSetKind, SelectStmt};
 use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Type, bail};
 
-use super::targets::{Target, find_referenced_node};
+use super::targets::{Target, find_target_index};
 use crate::sql::expression::{find_extreme_function, resolve_unknown};
 use crate::sql::limits::check_count;
 use crate::sql::plan::{append_columns, build_index_table, build_single_row, create_column, define_column, join_plans};
-use crate::sql::scope::{Deferred, find_column};
+use crate::sql::scope::{Deferred, NamedValue, find_column};
 use crate::sql::syntax::{format_syntax, get_unqualified_name, list_row_fields};
 use crate::sql::value::{Value, build_case};
 use crate::sql::{Binder, Result};
@@ -78,6 +80,14 @@ pub struct Grouping {
     index_table: (LogicalPlan, Expr),
     /// Tells the groups apart, before they are aggregated.
     pub partition_keys: Vec<Expr>,
+    references: Vec<KeyReference>,
+}
+
+/// One occurrence of a key in a GROUP BY clause.
+struct KeyReference {
+    key_index: usize,
+    /// `None` unless it is the name or position of a target.
+    target_index: Option<usize>,
 }
 
 impl Grouping {
@@ -92,6 +102,21 @@ impl Grouping {
     /// Returns whether there is a group even without rows.
     pub fn has_empty_set(&self) -> bool {
         self.is_absent() || self.sets.iter().any(GroupingSet::is_empty)
+    }
+
+    /// PostgreSQL identifies a key by its target, which for an expression is the first equal one. So it sets two equal targets
+    /// to NULL separately, while here they are one key.
+    pub(super) fn check_key_targets(&self, columns: &[NamedValue]) -> Result<()> {
+        let mut target_indexes = HashMap::new();
+        for reference in self.references.iter().filter(|_| self.has_several_sets()) {
+            let find_equal_target =
+                || columns.iter().position(|column| column.value == self.values[reference.key_index]);
+            let target_index = reference.target_index.or_else(find_equal_target);
+            if *target_indexes.entry(reference.key_index).or_insert(target_index) != target_index {
+                bail!(Unsupported, "grouping sets whose keys include two output columns with the same expression");
+            }
+        }
+        Ok(())
     }
 
     fn is_in_all_sets(&self, index: usize) -> bool {
@@ -119,6 +144,7 @@ struct GroupingKeys {
     syntaxes: Vec<Option<String>>,
     /// Whether two expressions, such as `price` and `+price`, have one value here. PostgreSQL sets them to NULL separately.
     has_merged_keys: bool,
+    references: Vec<KeyReference>,
 }
 
 impl GroupingKeys {
@@ -151,9 +177,14 @@ impl Binder<'_> {
             sets.sort();
             sets.dedup();
         }
-        let GroupingKeys { values, syntaxes, has_merged_keys } = keys;
-        let mut grouping =
-            Grouping { index_table: build_index_table(0..sets.len())?, values, sets, partition_keys: Vec::new() };
+        let GroupingKeys { values, syntaxes, has_merged_keys, references } = keys;
+        let mut grouping = Grouping {
+            index_table: build_index_table(0..sets.len())?,
+            values,
+            sets,
+            partition_keys: Vec::new(),
+            references,
+        };
         if grouping.has_several_sets() && (has_merged_keys || self.has_derived_key(&grouping, &syntaxes)?) {
             bail!(Unsupported, "grouping sets with a constant key, or with a key that is computed from the others");
         }
@@ -213,15 +244,18 @@ impl Binder<'_> {
             for node in list_row_fields(node) {
                 // Here an input column takes precedence over an output column of the same name.
                 let columns = &self.get_scope().namespace.columns;
-                let (value, source) =
+                let (value, source, target_index) =
                     match get_unqualified_name(node).map_or(Ok(None), |name| find_column(columns, name))? {
-                        Some(value) => (value.clone(), None),
-                        None => (
-                            resolve_unknown(self.bind_target_reference(node, targets)?),
-                            find_referenced_node(node, targets),
-                        ),
+                        Some(value) => (value.clone(), None, None),
+                        None => {
+                            let target_index = find_target_index(node, targets);
+                            let source = target_index.map_or(Some(node), |index| targets[index].node);
+                            (resolve_unknown(self.bind_target_reference(node, targets)?), source, target_index)
+                        }
                     };
-                set.insert(keys.find_or_add_key(value, source));
+                let key_index = keys.find_or_add_key(value, source);
+                keys.references.push(KeyReference { key_index, target_index });
+                set.insert(key_index);
                 check_count(keys.values.len(), crate::sql::limits::MAX_LIST_LENGTH, "items in a clause")?;
             }
             return Ok(vec![set]);

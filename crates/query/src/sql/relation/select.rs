@@ -118,7 +118,8 @@ impl Binder<'_> {
         let having = select.having_clause.iter().map(|node| self.bind_condition(node)).collect::<Result<_>>()?;
         let windows = select.window_clause.iter().map(|node| Ok((**expect_node!(node, WindowDef)).clone()));
         self.get_scope().windows = Some(windows.collect::<Result<_>>()?);
-        let columns = targets.iter_mut().map(|target| self.bind_target(target)).collect::<Result<_>>()?;
+        let columns: Vec<_> = targets.iter_mut().map(|target| self.bind_target(target)).collect::<Result<_>>()?;
+        self.get_scope().grouping.iter().try_for_each(|grouping| grouping.check_key_targets(&columns))?;
         let mut outputs = Outputs { columns, having, distinct_on: Vec::new(), order_by: Vec::new() };
         self.parameter_types.set_clause(Clause::DistinctOn);
         for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {

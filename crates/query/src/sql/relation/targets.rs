@@ -13,7 +13,8 @@ use crate::sql::{Binder, Result};
 /// An item of the select list. GROUP BY binds the items that it refers to before the others.
 pub struct Target<'a> {
     name: String,
-    node: Option<&'a Node>,
+    /// `None` is a column of `*`.
+    pub node: Option<&'a Node>,
     value: Option<Value>,
 }
 
@@ -23,13 +24,12 @@ impl From<&NamedValue> for Target<'_> {
     }
 }
 
-/// Returns the expression of the target that `node` refers to by position or name, or else `node`. `None` is a column of `*`.
-pub fn find_referenced_node<'a>(node: &'a Node, targets: &[Target<'a>]) -> Option<&'a Node> {
-    let target = match get_integer(node) {
-        Some(position) => targets.get((position as usize).wrapping_sub(1)),
-        None => targets.iter().find(|target| Some(&*target.name) == get_unqualified_name(node)),
-    };
-    target.map_or(Some(node), |target| target.node)
+/// Returns the index of the target that `node` refers to by position or name.
+pub fn find_target_index(node: &Node, targets: &[Target]) -> Option<usize> {
+    match get_integer(node) {
+        Some(position) => Some((position as usize).wrapping_sub(1)).filter(|&index| index < targets.len()),
+        None => targets.iter().position(|target| Some(&*target.name) == get_unqualified_name(node)),
+    }
 }
 
 impl Binder<'_> {
