@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
-use crate::SESSION_OPTIONS;
+use crate::{PermanentError, SESSION_OPTIONS};
 
 /// The parameter exists since PostgreSQL 17. The statement prints nothing.
 pub const DISABLE_TRANSACTION_TIMEOUT: &str =
@@ -21,6 +21,8 @@ pub const DISABLE_TRANSACTION_TIMEOUT: &str =
 pub const DISABLE_JIT: &str = "SET jit = off;";
 /// The URL's own parameters follow these, and so override them.
 const DEFAULT_PARAMETERS: &str = "connect_timeout=10&keepalives_idle=10&keepalives_interval=5&keepalives_count=10&application_name=waterline_migrate";
+/// A session that has this parameter also has `SESSION_OPTIONS`.
+const MARKER_PARAMETER: &str = "waterline_migration.has_session_options";
 const RESTRICT_KEY: &str = "waterline";
 
 /// The standard error of a client that failed.
@@ -106,7 +108,7 @@ impl Source {
     pub fn create_command(&self, program: &str, url_suffix: &str) -> Command {
         let mut command = Command::new(self.program_directory.join(program));
         command.args(["--no-password", &format!("--dbname={}&client_encoding=UTF8{url_suffix}", self.url.public_url)]);
-        command.env("PGOPTIONS", format!("{} {SESSION_OPTIONS}", self.url.options));
+        command.env("PGOPTIONS", format!("{} {SESSION_OPTIONS} -c {MARKER_PARAMETER}=on", self.url.options));
         command
             .env_remove("PGTZ")
             .env_remove("PGDATESTYLE")
@@ -152,6 +154,15 @@ impl Source {
 
     pub async fn run_script(&self, script: &str) -> Result<String> {
         wait_for_output(self.spawn_script(script)?).await
+    }
+
+    /// Fails if `PGOPTIONS` does not reach the source, which may then round values, and hides the start of its stream.
+    pub async fn check_session_options(&self) -> Result<()> {
+        let marker = self.run_script(&format!("SELECT current_setting('{MARKER_PARAMETER}', true)")).await?;
+        let message = "the source does not get the connection options of the migration, so its values may be inexact; \
+            move `options` from the libpq service to --source, connect without a pooler, and abort a started migration";
+        ensure!(marker == "on", PermanentError(message.into()));
+        Ok(())
     }
 
     /// The fields of `T` are the columns of `query`.

@@ -108,8 +108,9 @@ impl Migration {
         Ok(rewritten_tables)
     }
 
-    /// Like [`Self::check_schema_unchanged`], and also fails if the publication or the slot was modified.
+    /// Like [`Self::check_schema_unchanged`], and also fails if the publication, the slot or the connection's options were modified.
     pub async fn check_source_unchanged(&self) -> Result<Vec<Table>> {
+        self.source.check_session_options().await?;
         check_stream_continuity(self).await?;
         self.check_schema_unchanged().await
     }

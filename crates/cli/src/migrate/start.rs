@@ -59,6 +59,7 @@ fn hide_source_argument(url: &str) -> Result<()> {
 
 async fn plan_migration(arguments: &StartArguments, source_url: SourceUrl) -> Result<Migration> {
     let source = create_source(source_url.clone())?;
+    source.check_session_options().await?;
     let database = SourceDatabase::fetch_description(&source).await?;
     let source_settings = SettingsDescription::fetch_from_source(&source).await?;
     let plan = Plan {
