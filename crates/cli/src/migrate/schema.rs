@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use waterline_migration::dump::split_dump;
+use waterline_migration::source::Source;
 use waterline_migration::table::{RewriteEffect, Table, TableVersion, fetch_tables};
 use waterline_migration::target::Connection;
 use waterline_migration::{PermanentError, create_schema_error};
@@ -24,6 +25,37 @@ SELECT pg_class.oid::regclass::text AS name,
         AND classid = ANY ('{pg_class,pg_type,pg_attrdef,pg_constraint}'::regclass[])
         AND NOT EXISTS (SELECT FROM pg_class AS reader WHERE (classid, objid) = (reader.tableoid, reader.oid) AND reader.relkind IN ('v', 'm'))) AS is_stored
 FROM pg_class JOIN pg_type ON pg_type.oid = reltype WHERE pg_class.oid IN (SELECT inhrelid FROM pg_inherits) AND relpersistence <> 't'";
+
+/// Omits the tables with rows, whose `TableVersion` has their columns, and views, which cannot drop one.
+const ROW_TYPE_QUERY: &str = "
+SELECT oid::bigint, oid::regclass::text AS name,
+    ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS attribute_numbers
+FROM pg_class WHERE relkind IN ('c', 'f', 'p') AND relpersistence <> 't' AND EXISTS (
+    SELECT FROM pg_depend JOIN pg_type ON refobjid IN (pg_type.oid, typarray)
+    WHERE refclassid = 'pg_type'::regclass AND pg_type.oid = reltype AND deptype = 'n'
+        AND classid IN ('pg_class'::regclass, 'pg_type'::regclass))";
+
+/// Reveals an attribute that was dropped and added again, which sets it to NULL in stored values without changing the dump.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RowType {
+    oid: u32,
+    name: String,
+    attribute_numbers: Vec<i16>,
+}
+
+/// Returns the row types that a column or another type uses.
+pub async fn fetch_row_types(source: &Source) -> Result<Vec<RowType>> {
+    source.query_rows(ROW_TYPE_QUERY).await
+}
+
+fn compare_row_types(old_types: &[RowType], types: &[RowType]) -> Result<()> {
+    let old_numbers: HashMap<_, _> = old_types.iter().map(|old| (old.oid, &old.attribute_numbers)).collect();
+    for RowType { oid, name, attribute_numbers } in types {
+        let is_unchanged = old_numbers.get(oid).is_none_or(|&numbers| numbers == attribute_numbers);
+        ensure!(is_unchanged, create_schema_error(format!("an attribute of {name} was replaced")));
+    }
+    Ok(())
+}
 
 #[derive(Deserialize)]
 struct ColumnOrder {
@@ -83,9 +115,10 @@ impl Migration {
 
     /// Fails if the schema was modified. Returns the tables whose rewrite may have changed values.
     pub async fn check_schema_unchanged(&self) -> Result<Vec<Table>> {
-        let (dump, tables, large_object) = tokio::try_join!(
+        let (dump, tables, row_types, large_object) = tokio::try_join!(
             self.source.dump_schema(),
             fetch_tables(&self.source),
+            fetch_row_types(&self.source),
             self.source.run_script(LARGE_OBJECT_QUERY)
         )?;
         ensure!(
@@ -93,6 +126,7 @@ impl Migration {
             PermanentError(format!("the source has the large object {large_object}; move it to a bytea column"))
         );
         compare_dumps(&self.plan.schema_dump, &dump)?;
+        compare_row_types(&self.plan.row_types, &row_types)?;
         let (verified_versions, table_count) = (self.read_verified_versions()?, tables.len());
         let mut rewritten_tables = Vec::new();
         for (old_table, table) in self.plan.tables.iter().zip(tables) {

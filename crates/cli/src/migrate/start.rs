@@ -12,6 +12,7 @@ use waterline_migration::table::fetch_tables;
 use super::continuity::check_stream_continuity;
 use super::locale::SourceDatabase;
 use super::report::print_report;
+use super::schema::fetch_row_types;
 use super::settings::SettingsDescription;
 use super::state::{
     COMMAND_LOCK, CUTOVER_FILE, Migration, MigrationTarget, PLAN_FILE, POLL_INTERVAL, Plan, create_source,
@@ -69,6 +70,7 @@ async fn plan_migration(arguments: &StartArguments, source_url: SourceUrl) -> Re
         database_options: database.format_options(),
         job_count: arguments.jobs.unwrap_or(DEFAULT_JOB_COUNT).into(),
         tables: fetch_tables(&source).await?,
+        row_types: fetch_row_types(&source).await?,
         schema_dump: source.dump_schema().await?,
         settings: source_settings.to_settings(),
         database_settings: Vec::new(),

@@ -20,6 +20,7 @@ use waterline_migration::target::{ClusterAccess, TargetDatabase};
 use waterline_protocol::config::split_address;
 use waterline_protocol::{ClusterConfig, Role};
 
+use super::schema::RowType;
 use crate::target::Target;
 
 pub const PLAN_FILE: &str = "plan.json";
@@ -108,6 +109,8 @@ pub struct Plan {
     pub job_count: usize,
     pub tables: Vec<Table>,
     pub schema_dump: String,
+    #[serde(default)]
+    pub row_types: Vec<RowType>,
     #[serde(default)]
     pub settings: SourceSettings,
     /// The names and values that ALTER DATABASE gives the target.
