@@ -17,7 +17,7 @@ from harness.lock_loss import LockLoss
 from harness.minio_server import MinioServer, start_minio
 from harness.network import create_network
 
-CORES_PER_CLUSTER = 3
+CORES_PER_CLUSTER = 2.25
 LOG_TAIL_LINE_COUNT = 10
 ROUTINE_LINE = re.compile(" (INFO|LOG:) ")
 running_clusters: list[Cluster] = []
@@ -31,7 +31,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_xdist_auto_num_workers() -> int:
-    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_CLUSTER)
+    return max(1, int(len(os.sched_getaffinity(0)) / CORES_PER_CLUSTER))
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
