@@ -8,9 +8,7 @@ from adbc_driver_manager import NotSupportedError
 
 from harness import Cluster
 
-XFAIL_REASON = (
-    "other: The query server refuses grouping sets whose keys include two output columns with the same expression."
-)
+XFAIL_REASON = "other: The query server refuses a grouping set with only one of two keys that are equal output columns."
 REPEATED_COLUMN_QUERY = "SELECT {0} AS area, {0} AS site, sum(amount) FROM orders GROUP BY {1}"
 
 
@@ -26,7 +24,16 @@ def assert_equal_rows(cluster: Cluster, sql: str) -> None:
 
 
 @pytest.mark.parametrize("key", ["region", "region + 1"])
-@pytest.mark.parametrize("clause", ["ROLLUP (area, site)", "CUBE (2, 1)", "ROLLUP (site, {})", "area, ROLLUP (site)"])
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "ROLLUP (area, site)",
+        "CUBE (2, 1)",
+        "ROLLUP (site, {})",
+        "area, ROLLUP (site)",
+        "DISTINCT GROUPING SETS (area, site)",
+    ],
+)
 def test_repeated_column_gives_no_wrong_rows(orders_cluster: Cluster, key: str, clause: str) -> None:
     with suppress(NotSupportedError):
         assert_equal_rows(orders_cluster, REPEATED_COLUMN_QUERY.format(key, clause.format(key)))

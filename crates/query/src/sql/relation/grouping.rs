@@ -1,6 +1,6 @@
 //! GROUP BY. With several grouping sets, each row is repeated for each set, with NULL for the keys outside it.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 
 use datafusion::common::JoinType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -69,8 +69,8 @@ impl Aggregation {
     }
 }
 
-/// Indexes into `Grouping::values`.
-type GroupingSet = std::collections::BTreeSet<usize>;
+/// Indexes into `Grouping::values`, or into `Grouping::references`.
+type GroupingSet = BTreeSet<usize>;
 
 pub struct Grouping {
     values: Vec<Value>,
@@ -81,9 +81,12 @@ pub struct Grouping {
     /// Tells the groups apart, before they are aggregated.
     pub partition_keys: Vec<Expr>,
     references: Vec<KeyReference>,
+    /// The sets as indexes into `references`, before DISTINCT.
+    reference_sets: Vec<GroupingSet>,
 }
 
-/// One occurrence of a key in a GROUP BY clause.
+/// One way in which a GROUP BY clause names a key.
+#[derive(PartialEq)]
 struct KeyReference {
     key_index: usize,
     /// `None` unless it is the name or position of a target.
@@ -105,15 +108,21 @@ impl Grouping {
     }
 
     /// PostgreSQL identifies a key by its target, which for an expression is the first equal one. So it sets two equal targets
-    /// to NULL separately, while here they are one key.
+    /// to NULL separately, while here they are one key. Each set must therefore have all the targets of a key, or none.
     pub(super) fn check_key_targets(&self, columns: &[NamedValue]) -> Result<()> {
-        let mut target_indexes = HashMap::new();
-        for reference in self.references.iter().filter(|_| self.has_several_sets()) {
-            let find_equal_target =
-                || columns.iter().position(|column| column.value == self.values[reference.key_index]);
-            let target_index = reference.target_index.or_else(find_equal_target);
-            if *target_indexes.entry(reference.key_index).or_insert(target_index) != target_index {
-                bail!(Unsupported, "grouping sets whose keys include two output columns with the same expression");
+        if self.reference_sets.len() < 2 {
+            return Ok(());
+        }
+        let resolve_target = |&KeyReference { key_index, target_index }: &KeyReference| {
+            let find_equal_target = || columns.iter().position(|column| column.value == self.values[key_index]);
+            (key_index, target_index.or_else(find_equal_target))
+        };
+        let targets = Vec::from_iter(self.references.iter().map(resolve_target));
+        for set in &self.reference_sets {
+            let set_targets = BTreeSet::from_iter(set.iter().map(|&index| targets[index]));
+            let set_keys = BTreeSet::from_iter(set_targets.iter().map(|target| target.0));
+            if targets.iter().any(|target| set_keys.contains(&target.0) && !set_targets.contains(target)) {
+                bail!(Unsupported, "a grouping set with only one of two keys that are equal output columns");
             }
         }
         Ok(())
@@ -159,6 +168,13 @@ impl GroupingKeys {
         self.syntaxes.push(syntax);
         self.values.len() - 1
     }
+
+    fn find_or_add_reference(&mut self, reference: KeyReference) -> usize {
+        self.references.iter().position(|other| *other == reference).unwrap_or_else(|| {
+            self.references.push(reference);
+            self.references.len() - 1
+        })
+    }
 }
 
 fn multiply_sets(left: &[GroupingSet], right: &[GroupingSet]) -> Result<Vec<GroupingSet>> {
@@ -169,22 +185,21 @@ fn multiply_sets(left: &[GroupingSet], right: &[GroupingSet]) -> Result<Vec<Grou
 impl Binder<'_> {
     pub(super) fn bind_group_clause(&mut self, select: &SelectStmt, targets: &mut [Target]) -> Result<Grouping> {
         let mut keys = GroupingKeys::default();
-        let mut sets = Vec::from_iter((!select.group_clause.is_empty()).then(GroupingSet::new));
+        let mut reference_sets = Vec::from_iter((!select.group_clause.is_empty()).then(GroupingSet::new));
         for node in &select.group_clause {
-            sets = multiply_sets(&sets, &self.bind_grouping_sets(node, targets, &mut keys)?)?;
+            reference_sets = multiply_sets(&reference_sets, &self.bind_grouping_sets(node, targets, &mut keys)?)?;
         }
+        let GroupingKeys { values, syntaxes, has_merged_keys, references } = keys;
+        let list_keys =
+            |set: &GroupingSet| GroupingSet::from_iter(set.iter().map(|&index| references[index].key_index));
+        let mut sets = Vec::from_iter(reference_sets.iter().map(list_keys));
         if select.group_distinct {
             sets.sort();
             sets.dedup();
         }
-        let GroupingKeys { values, syntaxes, has_merged_keys, references } = keys;
-        let mut grouping = Grouping {
-            index_table: build_index_table(0..sets.len())?,
-            values,
-            sets,
-            partition_keys: Vec::new(),
-            references,
-        };
+        let index_table = build_index_table(0..sets.len())?;
+        let mut grouping =
+            Grouping { index_table, values, sets, partition_keys: Vec::new(), references, reference_sets };
         if grouping.has_several_sets() && (has_merged_keys || self.has_derived_key(&grouping, &syntaxes)?) {
             bail!(Unsupported, "grouping sets with a constant key, or with a key that is computed from the others");
         }
@@ -233,6 +248,7 @@ impl Binder<'_> {
         determined_ranges.flat_map(|range| &range.columns).map(|column| column.value.clone()).collect()
     }
 
+    /// Returns sets of indexes into `keys.references`.
     fn bind_grouping_sets(
         &mut self,
         node: &Node,
@@ -254,8 +270,7 @@ impl Binder<'_> {
                         }
                     };
                 let key_index = keys.find_or_add_key(value, source);
-                keys.references.push(KeyReference { key_index, target_index });
-                set.insert(key_index);
+                set.insert(keys.find_or_add_reference(KeyReference { key_index, target_index }));
                 check_count(keys.values.len(), crate::sql::limits::MAX_LIST_LENGTH, "items in a clause")?;
             }
             return Ok(vec![set]);
