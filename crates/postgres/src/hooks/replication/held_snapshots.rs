@@ -27,7 +27,10 @@ pub unsafe fn hold_snapshot(name: &str, token: u64) {
         SAVEPOINT probe; SELECT FROM pg_catalog.pg_class LIMIT 0; ROLLBACK TO probe; RELEASE probe;
         SELECT pg_catalog.pg_export_snapshot()"
     );
-    CALLBACK_REGISTRATION.call_once(|| pg_sys::RegisterXactCallback(Some(release_at_abort), std::ptr::null_mut()));
+    CALLBACK_REGISTRATION.call_once(|| {
+        pg_sys::RegisterXactCallback(Some(release_at_abort), std::ptr::null_mut());
+        pg_sys::before_shmem_exit(Some(release_at_exit), pg_sys::Datum::null());
+    });
     HOLDER_SESSIONS.replace(peers::open_sessions(&script, token));
 }
 
@@ -38,6 +41,12 @@ pub fn release_snapshot() {
         // SAFETY: it neither waits nor raises an error. If it fails, closing the connection ends the transaction.
         let _ = unsafe { session.send_query("ROLLBACK") };
     }
+}
+
+/// Covers a creator that disconnects while it is idle.
+#[pg_guard]
+unsafe extern "C-unwind" fn release_at_exit(_exit_code: std::ffi::c_int, _argument: pg_sys::Datum) {
+    release_snapshot();
 }
 
 /// Covers a statement that fails before it reaches a hook.
