@@ -29,22 +29,26 @@ WITH RECURSIVE domains (domain_oid, base_oid) AS (
         ) END COLLATE "C" AS body
     FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
 ), reached_calls (root_oid, function_oid) AS (
-    -- No catalog has the calls of a body. So a name before a parenthesis stands for all functions of that name, and likewise an operator.
+    -- No catalog has the calls of a body. So a name before a parenthesis stands for all functions of that name, and likewise an operator or a cast.
     SELECT function_oid, function_oid FROM direct_calls
     UNION SELECT root_oid, callee_oid FROM reached_calls JOIN functions AS caller ON caller.oid = function_oid, LATERAL (
         SELECT oid FROM functions WHERE last_word IN (SELECT (regexp_matches(caller.body, '(\w+)(?:\W*")?\s*\(', 'g'))[1])
-        UNION ALL SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(caller.body, oprname) > 0) AS callees (callee_oid)
+        UNION ALL SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(caller.body, oprname) > 0
+        UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384 AND caller.body ~ '::|\mcast\M') AS callees (callee_oid)
     WHERE caller.body IS NOT NULL
 ), stateful_functions (function_oid) AS MATERIALIZED (
     -- Those that reach a function which may read a relation or the session's state. The CASE lists the ones that do not.
     SELECT root_oid FROM reached_calls JOIN functions ON oid = function_oid WHERE NOT CASE
         WHEN body IS NOT NULL THEN body !~ '\m(execute|show|user|(session|system)_user|current_\w+|localtime(stamp)?)\M'
+            -- Only ASCII names are recognized, and a text search call without a second argument reads the default configuration.
+            AND body !~ '[^[:ascii:]]' AND body !~ 'to_ts(vector|query)"?\s*\((?![^][(),]*(\([^()]*\)[^][(),]*)?,)'
             AND NOT (body ~ '\m(from|table)\M' AND EXISTS (SELECT FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
                 AND relnamespace::regnamespace::text <> 'information_schema'
                 AND lower(substring(relname, '(\w+)\W*$')) IN (SELECT (regexp_matches(body, '\w+', 'g'))[1])))
         -- These are STABLE only because they call a dictionary or a type's output function.
         WHEN lanname IN ('c', 'internal') AND proname ~ '^(unaccent|array_to_string|concat(_ws)?|format|to_jsonb?|jsonb?_build_(array|object))$' THEN true
-        WHEN oid < 16384 THEN EXISTS (SELECT FROM pg_proc WHERE proname = functions.proname AND provolatile = 'i' AND oid < 16384)
+        -- Every overload is reached. The first branch excludes the STABLE ones of text search, and `length` has one for encodings.
+        WHEN oid < 16384 THEN provolatile = 'i' OR proname ~ '^(to_tsvector|(plain|phrase|websearch_)?to_tsquery|length)$'
         ELSE lanname IN ('c', 'internal') AND prokind = 'f' AND provolatile = 'i' END
 ), computed_columns AS MATERIALIZED (
     SELECT attrelid, attnum FROM search_columns EXCEPT SELECT attrelid, attnum FROM direct_calls JOIN stateful_functions USING (function_oid)
