@@ -37,6 +37,9 @@ const MAX_ROW_COMMIT_BYTES: usize = 64 << 20;
 const SHORT_ROUND_DURATION: Duration = Duration::from_millis(20);
 const MAX_STALLED_ROUND_COUNT: u32 = 8;
 const MAX_ATTEMPT_COUNT: u32 = 8;
+/// Before cluster version 5, any concurrent commit of DDL fails an attempt of the cleanup.
+const MAX_CLEANUP_ATTEMPT_COUNT: u32 = 256;
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// From this version on, every log leader accepts only the first of a build's completion and cleanup.
 const ABORT_CHECK_VERSION: ClusterVersion = ClusterVersion(5);
@@ -255,7 +258,8 @@ impl Drop for Build {
         if !self.aborts_on_drop {
             return;
         }
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let deadline = Instant::now() + CLEANUP_TIMEOUT;
+        for _ in (0..MAX_CLEANUP_ATTEMPT_COUNT).take_while(|_| Instant::now() < deadline) {
             // SAFETY: it raises no error. If it fails, the job stays open as it does after a crash.
             let result = unsafe { store::try_run_separately(|storage| self.commit_cleanup(storage)) };
             if !result.is_err_and(|error| error.kind == ErrorKind::SerializationFailure) {
