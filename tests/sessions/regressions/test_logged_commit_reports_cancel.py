@@ -17,7 +17,9 @@ SETTINGS = ["log_min_duration_statement = 0", "log_duration = on", "log_statemen
 LONG_COMMENT = "/*" + "x" * 32_000_000 + "*/"
 
 
-def commit_with_cancel(cluster: Cluster, fail_points: FailPoints, point: str, commit: bytes, setting: str) -> None:
+def commit_with_cancel(
+    cluster: Cluster, fail_points: FailPoints, is_pooled: bool, point: str, commit: bytes, setting: str
+) -> None:
     """Sends a cancel request while `commit` is paused at the fail point `point`."""
     with WireClient(cluster.get_postgres_url()) as client:
         key_data = dict(client.log_in())[b"K"]
@@ -28,11 +30,13 @@ def commit_with_cancel(cluster: Cluster, fail_points: FailPoints, point: str, co
         client.socket.sendall(commit)
         fail_points.wait_for_pause(point)
         try:
-            # The gateway closes the request's connection before it signals the backend.
-            fail_points.enable_point("backend_signaled")
+            # A pooled session signals its backend in its own task, after the request's connection has closed.
+            if is_pooled:
+                fail_points.enable_point("backend_signaled")
             send_cancel_request(client, key_data)
-            fail_points.wait_for_pause("backend_signaled")
-            fail_points.resume_thread("backend_signaled")
+            if is_pooled:
+                fail_points.wait_for_pause("backend_signaled")
+                fail_points.resume_thread("backend_signaled")
         finally:
             fail_points.resume_thread(point)
         assert summarize_reply(client.read_until()) == ["COMMIT", "I"], (point, commit, setting)
@@ -47,7 +51,7 @@ def test_commit_reports_no_cancel(fail_points: FailPoints, start_cluster, pool_s
     cluster = start_cluster({"settings.backend_pool_size": pool_size}, computes=1)
     cluster.query("CREATE TABLE items (id serial)")
     for point, commit, setting in itertools.product(["block_commit", "duration_report"], COMMITS.values(), SETTINGS):
-        commit_with_cancel(cluster, fail_points, point, commit, setting)
+        commit_with_cancel(cluster, fail_points, pool_size > 0, point, commit, setting)
 
 
 def cancel_during_report(url: str) -> list[str]:

@@ -105,7 +105,6 @@ impl Frontend {
         });
         if let Ok(mut socket) = self.send_packet(&packet).await {
             let _ = socket.read_u8().await;
-            waterline_types::fail_points::pause_if_enabled("backend_signaled");
         }
     }
 

@@ -12,6 +12,7 @@ use waterline_protocol::reloader::Reloader;
 
 use super::registry::get_current_time;
 use super::scram::{self, Exchange, Verifier};
+use super::session::Signal;
 use super::startup::{
     CANCEL_REQUEST_CODE, GSS_REQUEST_CODE, MAX_PACKET_BYTES, PEER_ROLE, PROTOCOL_3_2, StartupPacket, TLS_REQUEST_CODE,
 };
@@ -175,8 +176,15 @@ impl Handshake<'_> {
         (code, mut body): Packet,
     ) -> Result<(SessionGuard, Arc<LoginCatalog>), Failure> {
         if code == CANCEL_REQUEST_CODE {
-            if let Ok(session_number) = body.try_get_i32() {
-                self.frontend.sessions.cancel_with_key(session_number, &body);
+            if let Ok(session_number) = body.try_get_i32()
+                && let Some(session) = self.frontend.sessions.find_session_by_key(session_number, &body)
+            {
+                // The client may send its next statement once this connection closes. A dedicated backend receives that at once,
+                // whereas a pooled session takes its pending signals before it reads input.
+                match session.dedicated_backend_key.get() {
+                    Some(&key) => self.frontend.cancel_statement(key).await,
+                    None => session.send_signal(Signal::Cancel),
+                }
             }
             return Err(Failure::Closed);
         }

@@ -175,12 +175,8 @@ impl Registry {
         sessions.for_each(|session| add_counters(totals, session, -1));
     }
 
-    pub(super) fn cancel_with_key(&self, number: i32, cancel_key: &[u8]) {
-        if let Some(session) = self.get_session(number)
-            && bool::from(session.cancel_key.ct_eq(cancel_key))
-        {
-            session.send_signal(Signal::Cancel);
-        }
+    pub(super) fn find_session_by_key(&self, number: i32, cancel_key: &[u8]) -> Option<Arc<Session>> {
+        self.get_session(number).filter(|session| session.cancel_key.ct_eq(cancel_key).into())
     }
 
     pub fn signal_all(&self, signal: Signal) {

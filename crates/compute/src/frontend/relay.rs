@@ -31,6 +31,7 @@ pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
             }
         };
     session.set_backend(Some(backend.key.pid));
+    session.dedicated_backend_key.get_or_init(|| backend.key);
     let mut output = backend.greeting.to_vec();
     session.put_key_data(&mut output);
     put_message(&mut output, b'Z', |output| output.push(b'I'));

@@ -13,6 +13,7 @@ use waterline_ipc::sessions::{
 use waterline_ipc::table_counts::{DatabaseTableCounts, TableCounts};
 
 use super::Startup;
+use super::backend::BackendKey;
 use super::registry::get_current_time;
 use super::startup::PROTOCOL_3_2;
 use super::stream::ConnectionInfo;
@@ -50,6 +51,7 @@ pub struct Session {
     pub(super) start_time: i64,
     pub(super) cipher_suite: Option<SupportedCipherSuite>,
     pub(super) cancel_key: Box<[u8]>,
+    pub(super) dedicated_backend_key: OnceLock<BackendKey>,
     /// The process id of the attached backend, or 0.
     backend_pid: AtomicI32,
     /// With the session's counters up to its last change of state.
@@ -82,6 +84,7 @@ impl Session {
             start_time,
             cipher_suite: connection.cipher_suite,
             cancel_key: rand::random::<[u8; 32]>()[..key_bytes].into(),
+            dedicated_backend_key: OnceLock::new(),
             backend_pid: AtomicI32::new(0),
             activity: Mutex::new((Activity { state_change_time: start_time, ..Activity::default() }, counters)),
             table_counts: Mutex::default(),
