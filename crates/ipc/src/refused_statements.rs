@@ -11,7 +11,7 @@
 //!
 //! While the list has entries, the session runs only assignments, DEALLOCATE, transaction statements and repetitions. Anything else ends it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
 
 use bytes::Bytes;
@@ -24,6 +24,8 @@ pub const MAX_TEXT_BYTES: usize = 16 * 1024 * 1024;
 /// Beyond either of these, a statement has `Arguments::Unknown`, so that all executions of one text share an entry.
 const MAX_BYTES_WITH_ARGUMENTS: usize = 1024 * 1024;
 const MAX_COUNT_WITH_ARGUMENTS: usize = 1024;
+/// Stands for a refused Execute that would have resumed a portal.
+const RESUMPTION: Statement = Statement::from_source(Source::Text(Bytes::from_static(b"FETCH")));
 /// The nesting level of a transaction that is no subtransaction.
 pub const TOP_NESTING_LEVEL: i32 = 1;
 
@@ -38,6 +40,16 @@ pub enum Source {
     /// Any assignment of the parameter with this name, in lower case.
     Parameter(String),
     Unknown,
+}
+
+impl Source {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Text(bytes) | Self::ClientText(bytes) | Self::Prepared(bytes) => bytes.len(),
+            Self::Parameter(name) => name.len(),
+            Self::Unknown => 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,11 +78,7 @@ impl Statement {
     }
 
     fn count_bytes(&self) -> usize {
-        let source_bytes = match &self.source {
-            Source::Text(bytes) | Source::ClientText(bytes) | Source::Prepared(bytes) => bytes.len(),
-            Source::Parameter(name) => name.len(),
-            Source::Unknown => 0,
-        };
+        let source_bytes = self.source.count_bytes();
         match &self.arguments {
             Arguments::Message(bytes) | Arguments::Serialized(bytes) => source_bytes + bytes.len(),
             Arguments::Unbound | Arguments::Unknown => source_bytes,
@@ -94,8 +102,12 @@ pub struct RefusedStatements {
     replaced: BTreeMap<Statement, (Entry, i32)>,
     /// The source of each refused Parse message, by its statement's name.
     parsed_sources: BTreeMap<Bytes, Source>,
-    /// The statements of the named portals that had not started at the failure, until a refused message may have run them.
+    /// The statements of the named portals that had not started at the failure, until a refused Execute names them.
     unstarted_portals: BTreeMap<Bytes, Statement>,
+    /// The names of the portals whose queries could still run at the failure.
+    cursor_names: BTreeSet<Bytes>,
+    /// The sources of those portals. A refused statement that reads a cursor may have run any of them.
+    cursor_sources: BTreeSet<Source>,
     refusal_count: u64,
     /// The value of `refusal_count` at the last `resolve_statements`.
     resolved_count: u64,
@@ -107,18 +119,14 @@ fn split_string(input: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((text, &input[text.len() + 1..]))
 }
 
-/// Also returns true for such a word in a literal or a comment.
-fn has_cursor_command(text: &[u8]) -> bool {
-    let mut words = text.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
-    words.any(|word| word.eq_ignore_ascii_case(b"fetch") || word.eq_ignore_ascii_case(b"move"))
-}
-
 impl RefusedStatements {
     pub const EMPTY: Self = Self {
         pending: BTreeMap::new(),
         replaced: BTreeMap::new(),
         parsed_sources: BTreeMap::new(),
         unstarted_portals: BTreeMap::new(),
+        cursor_names: BTreeSet::new(),
+        cursor_sources: BTreeSet::new(),
         refusal_count: 0,
         resolved_count: 0,
         byte_count: 0,
@@ -130,6 +138,7 @@ impl RefusedStatements {
             && self.replaced.is_empty()
             && self.parsed_sources.is_empty()
             && self.unstarted_portals.is_empty()
+            && self.cursor_sources.is_empty()
     }
 
     pub fn has_pending_statements(&self) -> bool {
@@ -161,14 +170,19 @@ impl RefusedStatements {
                 self.parsed_sources.insert(Bytes::copy_from_slice(name), statement.source.clone());
                 statement
             }
-            (b'B', Some((_, Some((name, arguments))))) => {
+            (b'B', Some((portal_name, Some((name, arguments))))) => {
+                // A later Execute of this name runs the new portal.
+                self.cursor_names.remove(portal_name);
                 let Some(source) = self.parsed_sources.get(name).cloned().or_else(|| find_source(name)) else { return };
                 Statement { source, arguments: Arguments::Message(Bytes::copy_from_slice(arguments)) }
             }
-            (b'E', Some((name, _))) => {
-                let Some(statement) = self.unstarted_portals.remove(name) else { return };
-                statement
-            }
+            (b'E', Some((name, _))) => match self.unstarted_portals.remove(name) {
+                Some(statement) => statement,
+                None if self.cursor_names.contains(name) => RESUMPTION,
+                // The client's encoding may spell such a name differently.
+                None if !name.is_ascii() && !self.cursor_names.is_empty() => RESUMPTION,
+                None => return,
+            },
             (b'Q' | b'P' | b'B' | b'F', _) => Statement::UNKNOWN,
             _ => return,
         };
@@ -188,17 +202,21 @@ impl RefusedStatements {
         }
     }
 
-    pub fn insert_statement(&mut self, mut statement: Statement, mut is_in_block: bool) {
-        let may_run_cursor = |source: &Source| match source {
-            Source::Text(text) | Source::ClientText(text) => has_cursor_command(text),
-            Source::Prepared(_) => true,
-            Source::Parameter(_) | Source::Unknown => false,
-        };
-        if !self.unstarted_portals.is_empty() && may_run_cursor(&statement.source) {
-            for portal_statement in std::mem::take(&mut self.unstarted_portals).into_values() {
-                self.insert_statement(portal_statement, is_in_block);
-            }
+    /// Must run at a failure, for each portal whose query could still run. `name` and `text` are in the server's encoding.
+    pub fn insert_cursor(&mut self, name: &[u8], text: &[u8]) {
+        self.cursor_names.insert(Bytes::copy_from_slice(name));
+        let source = Source::Text(Bytes::copy_from_slice(text));
+        if !self.cursor_sources.contains(&source) {
+            let byte_count: usize = self.cursor_sources.iter().map(Source::count_bytes).sum();
+            self.cursor_sources.insert(if byte_count + text.len() > MAX_TEXT_BYTES { Source::Unknown } else { source });
         }
+    }
+
+    pub fn list_cursor_sources(&self) -> Vec<Source> {
+        self.cursor_sources.iter().cloned().collect()
+    }
+
+    pub fn insert_statement(&mut self, mut statement: Statement, mut is_in_block: bool) {
         let (mut has_effect, mut has_commit) = (true, false);
         if let Source::Text(text) | Source::ClientText(text) = &statement.source {
             has_effect = iter_commands(text).any(|command| matches!(command, Command::Set | Command::Other));
@@ -244,6 +262,10 @@ impl RefusedStatements {
     pub fn clear_names(&mut self) {
         self.parsed_sources.clear();
         self.unstarted_portals.clear();
+        self.cursor_names.clear();
+        if self.pending.is_empty() && self.replaced.is_empty() {
+            self.cursor_sources.clear();
+        }
     }
 
     pub fn has_unresolved_statements(&self) -> bool {

@@ -41,6 +41,8 @@ pub struct CodeSummary {
     pub parameter_names: BTreeSet<String>,
     /// The code has a SET, RESET, DISCARD or `set_config` that counts.
     pub has_explicit_change: bool,
+    /// The code has a FETCH or MOVE command, which runs a cursor's query.
+    pub has_cursor_command: bool,
     /// Dynamic SQL computes a name that may be a relation's.
     pub has_dynamic_name: bool,
     /// The keywords and names.
@@ -57,17 +59,27 @@ pub struct CodeContext<'a> {
 
 /// `text` is from the client, in the server's encoding.
 pub unsafe fn summarize_code(text: &[u8], context: CodeContext) -> CodeSummary {
-    summarize_nested_code(text, 0, context)
+    summarize_tokens(scan_tokens(text).as_deref(), 0, context)
+}
+
+/// `text` is a portal's source. That of a DECLARE also has the other statements of its message, which the portal does not run.
+pub unsafe fn summarize_cursor(text: &[u8], context: CodeContext) -> Vec<CodeSummary> {
+    let tokens = scan_tokens(text);
+    let statements = tokens.iter().flat_map(|tokens| tokens.split(|token| *token == Token::Symbol(b';')));
+    let declarations =
+        statements.filter(|statement| statement.first().is_some_and(|first| first.is_keyword("declare")));
+    let summaries: Vec<_> = declarations.map(|statement| summarize_tokens(Some(statement), 0, context)).collect();
+    if summaries.is_empty() { vec![summarize_tokens(tokens.as_deref(), 0, context)] } else { summaries }
 }
 
 pub unsafe fn summarize_function_body(text: &[u8], context: CodeContext) -> CodeSummary {
-    summarize_nested_code(text, FUNCTION_BODY_DEPTH, context)
+    summarize_tokens(scan_tokens(text).as_deref(), FUNCTION_BODY_DEPTH, context)
 }
 
-/// `depth` is 0 only for a client's text, which is never PL/pgSQL.
-unsafe fn summarize_nested_code(text: &[u8], depth: usize, context: CodeContext) -> CodeSummary {
+/// `depth` is 0 only for a client's text, which is never PL/pgSQL. `tokens` is `None` if the text cannot be scanned.
+unsafe fn summarize_tokens(tokens: Option<&[Token]>, depth: usize, context: CodeContext) -> CodeSummary {
     let mut summary = CodeSummary::default();
-    summary.change = summary.add_code(text, depth, context).unwrap_or(Change::Unnamed);
+    summary.change = tokens.and_then(|tokens| summary.add_tokens(tokens, depth, context)).unwrap_or(Change::Unnamed);
     // An UPDATE of this view calls `SET_FUNCTION`.
     let has_word = |word| summary.words.contains(word);
     if has_word("update") && (has_word("pg_settings") || summary.has_dynamic_name && has_word("setting")) {
@@ -87,11 +99,14 @@ impl CodeSummary {
 
     /// Returns `None` if the effects of `text` are unknown.
     unsafe fn add_code(&mut self, text: &[u8], depth: usize, context: CodeContext) -> Option<Change> {
-        let tokens = scan_tokens(text).filter(|_| depth < MAX_CODE_DEPTH)?;
+        self.add_tokens(&scan_tokens(text).filter(|_| depth < MAX_CODE_DEPTH)?, depth, context)
+    }
+
+    unsafe fn add_tokens(&mut self, tokens: &[Token], depth: usize, context: CodeContext) -> Option<Change> {
         let mut change = Change::None;
         for (index, token) in tokens.iter().enumerate() {
             pgrx::check_for_interrupts!();
-            change = change.max(self.get_change(&tokens, index, depth, context).unwrap_or(Change::Unnamed));
+            change = change.max(self.get_change(tokens, index, depth, context).unwrap_or(Change::Unnamed));
             self.words.extend(token.get_word().map(str::to_owned));
         }
         Some(change)
@@ -138,6 +153,10 @@ impl CodeSummary {
                 let Token::Literal(name) = get_operand(name)? else { return None };
                 self.parameter_names.insert(name.to_ascii_lowercase());
                 Some(Change::Named)
+            }
+            "fetch" | "move" if is_command() => {
+                self.has_cursor_command = true;
+                Some(Change::None)
             }
             // A library's initialization can assign parameters.
             "load" if is_command() => match split_statement(after) {

@@ -144,6 +144,22 @@ unsafe fn list_unstarted_portals() -> Vec<(Bytes, Statement)> {
     portals.into_iter().map(describe_portal).collect()
 }
 
+/// Records the portals whose queries a FETCH or an Execute could have run at the failure.
+unsafe fn record_cursors() {
+    use pg_sys::PortalStatus::{PORTAL_ACTIVE, PORTAL_FAILED, PORTAL_READY};
+    for portal in block::iter_portals() {
+        // An error during a FETCH has already marked its cursor as failed.
+        let is_open = portal.status == PORTAL_READY
+            || matches!(portal.status, PORTAL_ACTIVE | PORTAL_FAILED) && *portal.name != 0;
+        let can_scroll = portal.cursorOptions & pg_sys::CURSOR_OPT_NO_SCROLL as i32 == 0;
+        let has_rows = (!portal.atEnd || can_scroll) && portal.holdStore.is_null();
+        if portal.visible && is_open && has_rows && !portal.sourceText.is_null() {
+            let (name, text) = (CStr::from_ptr(portal.name), CStr::from_ptr(portal.sourceText));
+            STATEMENTS.borrow_mut().insert_cursor(name.to_bytes(), text.to_bytes());
+        }
+    }
+}
+
 pub fn is_refusing() -> bool {
     IS_REFUSING.get()
 }
@@ -179,7 +195,8 @@ unsafe fn record_failed_message() {
     } else {
         IS_SAVEPOINT_REFUSED.set(true);
     }
-    // The failed or a skipped message may be an Execute, which has no text, or a FETCH.
+    // The failed or a skipped message may be an Execute, which has no text, or may read a cursor.
+    record_cursors();
     for (name, statement) in list_unstarted_portals() {
         STATEMENTS.borrow_mut().insert_portal(name, statement, is_in_block);
     }

@@ -107,7 +107,9 @@ unsafe fn accept_repetition(
     pending.retain(|(_, each)| each.source == source);
     let mut candidates = [STATEMENTS.borrow().list_replaced_statements(&source), pending.clone()].concat();
     let has_arguments = !list.is_null() && candidates.iter().any(|(_, each)| each.arguments != Arguments::Unbound);
-    let mut names = if has_arguments { list_reachable_parameters(text) } else { Some(BTreeSet::new()) };
+    let cursor_sources = STATEMENTS.borrow().list_cursor_sources();
+    let mut names =
+        if has_arguments { list_reachable_parameters(text, &cursor_sources) } else { Some(BTreeSet::new()) };
     names.iter_mut().for_each(|names| names.retain(|name| !is_harmless_parameter(name)));
     // Other arguments may select other parameters.
     if names.as_ref().is_none_or(|names| !names.is_empty() && !pending.is_empty()) {
@@ -216,7 +218,8 @@ unsafe fn remove_harmless_statements(statements: &[Statement]) {
         Source::Text(text) => Some(&text[..]),
         _ => None,
     });
-    if texts.collect::<Option<BTreeSet<_>>>().is_none_or(|texts| may_change_settings(texts)) {
+    let cursor_sources = STATEMENTS.borrow().list_cursor_sources();
+    if texts.collect::<Option<BTreeSet<_>>>().is_none_or(|texts| may_change_settings(texts, &cursor_sources)) {
         end_session();
     }
     STATEMENTS.borrow_mut().remove_statements(statements);

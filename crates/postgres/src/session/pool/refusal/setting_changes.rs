@@ -1,16 +1,17 @@
 //! Decides, without running a statement, whether it may change the role or a setting beyond its transaction.
 //!
 //! **Invariant.** A statement counts unless its own code is harmless (`code`), and names nothing from which the catalog leads to code
-//! that is not.
+//! that is not. FETCH and MOVE are harmless only if the query of every cursor that was open at the failure is.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
 
 use pgrx::pg_sys::{self, HeapTuple, Oid};
+use waterline_ipc::refused_statements::Source;
 
 use super::c_functions::{QueryFunction, get_sql_argument_indexes, may_assign_parameter};
-use super::code::{Change, CodeContext, CodeSummary, summarize_code, summarize_function_body};
+use super::code::{Change, CodeContext, CodeSummary, summarize_code, summarize_cursor, summarize_function_body};
 use super::node_trees::summarize_tree;
 use super::tokens::decode_text;
 use crate::pg::ffi;
@@ -249,6 +250,15 @@ impl CatalogSummary {
         summarize_code(text, CodeContext { query_functions: &self.query_functions, trigger_arguments: None })
     }
 
+    unsafe fn has_changing_cursor(&self, cursor_sources: &[Source]) -> bool {
+        let context = CodeContext { query_functions: &self.query_functions, trigger_arguments: None };
+        let queries = cursor_sources.iter().flat_map(|source| match source {
+            Source::Text(text) => summarize_cursor(text, context),
+            _ => vec![CodeSummary::from_change(Change::Unnamed)],
+        });
+        !cursor_sources.is_empty() && self.may_reach_change(queries, |code| code.change != Change::None)
+    }
+
     /// Returns whether any of `statements` may run code for which `has_change` holds.
     unsafe fn may_reach_change(
         &self,
@@ -264,17 +274,23 @@ impl CatalogSummary {
 }
 
 /// Returns whether any of `texts` may change a setting. Must run in a transaction.
-pub unsafe fn may_change_settings<'a>(texts: impl IntoIterator<Item = &'a [u8]>) -> bool {
+pub unsafe fn may_change_settings<'a>(texts: impl IntoIterator<Item = &'a [u8]>, cursor_sources: &[Source]) -> bool {
     let summary = ffi::with_temporary_context(|| read_catalog_summary());
     let statements = texts.into_iter().map(|text| summary.summarize_statement(text));
-    summary.may_reach_change(statements, |code| code.change != Change::None)
+    let has_changing_cursor = summary.has_changing_cursor(cursor_sources);
+    summary.may_reach_change(statements, |code| {
+        code.change != Change::None || has_changing_cursor && code.has_cursor_command
+    })
 }
 
 /// Returns the parameters that `text` may assign for the session, or `None` if they are unknown. Must run in a transaction.
-pub unsafe fn list_reachable_parameters(text: &[u8]) -> Option<BTreeSet<String>> {
+pub unsafe fn list_reachable_parameters(text: &[u8], cursor_sources: &[Source]) -> Option<BTreeSet<String>> {
     let summary = ffi::with_temporary_context(|| read_catalog_summary());
     let statement = summary.summarize_statement(text);
-    if summary.may_reach_change([&statement], |code| code.change == Change::Unnamed) {
+    let has_changing_cursor = summary.has_changing_cursor(cursor_sources);
+    let is_unknown =
+        |code: &CodeSummary| code.change == Change::Unnamed || has_changing_cursor && code.has_cursor_command;
+    if summary.may_reach_change([&statement], is_unknown) {
         return None;
     }
     let sources = summary.sources.iter().map(|(_, source)| source).chain([&statement]);
