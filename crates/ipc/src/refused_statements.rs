@@ -24,8 +24,10 @@ pub const MAX_TEXT_BYTES: usize = 16 * 1024 * 1024;
 /// Beyond either of these, a statement has `Arguments::Unknown`, so that all executions of one text share an entry.
 const MAX_BYTES_WITH_ARGUMENTS: usize = 1024 * 1024;
 const MAX_COUNT_WITH_ARGUMENTS: usize = 1024;
-/// Stands for a refused Execute that would have resumed a portal.
-const RESUMPTION: Statement = Statement::from_source(Source::Text(Bytes::from_static(b"FETCH")));
+/// PostgreSQL ignores the rest of a portal's name.
+const MAX_PORTAL_NAME_BYTES: usize = 63;
+/// Stands for an Execute or a commit that would have run a cursor's query.
+pub const RESUMPTION: Statement = Statement::from_source(Source::Text(Bytes::from_static(b"FETCH")));
 /// The nesting level of a transaction that is no subtransaction.
 pub const TOP_NESTING_LEVEL: i32 = 1;
 
@@ -108,6 +110,8 @@ pub struct RefusedStatements {
     cursor_names: BTreeSet<Bytes>,
     /// The sources of those portals. A refused statement that reads a cursor may have run any of them.
     cursor_sources: BTreeSet<Source>,
+    /// The statements that count only if the client requests a commit before it has left its failed subtransaction.
+    commit_statements: Vec<Statement>,
     refusal_count: u64,
     /// The value of `refusal_count` at the last `resolve_statements`.
     resolved_count: u64,
@@ -127,6 +131,7 @@ impl RefusedStatements {
         unstarted_portals: BTreeMap::new(),
         cursor_names: BTreeSet::new(),
         cursor_sources: BTreeSet::new(),
+        commit_statements: Vec::new(),
         refusal_count: 0,
         resolved_count: 0,
         byte_count: 0,
@@ -139,6 +144,7 @@ impl RefusedStatements {
             && self.parsed_sources.is_empty()
             && self.unstarted_portals.is_empty()
             && self.cursor_sources.is_empty()
+            && self.commit_statements.is_empty()
     }
 
     pub fn has_pending_statements(&self) -> bool {
@@ -156,6 +162,7 @@ impl RefusedStatements {
     ) {
         let to_source = |text| Source::ClientText(Bytes::copy_from_slice(text));
         let strings = split_string(body).map(|(first, rest)| (first, split_string(rest)));
+        let portal_name = strings.map_or(&[][..], |(name, _)| &name[..name.len().min(MAX_PORTAL_NAME_BYTES)]);
         let statement = match (tag, strings) {
             (b'Q', Some((text, _))) => Statement::from_source(to_source(text)),
             (b'P', Some((name, Some((text, _))))) => {
@@ -170,17 +177,18 @@ impl RefusedStatements {
                 self.parsed_sources.insert(Bytes::copy_from_slice(name), statement.source.clone());
                 statement
             }
-            (b'B', Some((portal_name, Some((name, arguments))))) => {
+            (b'B', Some((_, Some((name, arguments))))) => {
                 // A later Execute of this name runs the new portal.
                 self.cursor_names.remove(portal_name);
+                self.unstarted_portals.remove(portal_name);
                 let Some(source) = self.parsed_sources.get(name).cloned().or_else(|| find_source(name)) else { return };
                 Statement { source, arguments: Arguments::Message(Bytes::copy_from_slice(arguments)) }
             }
-            (b'E', Some((name, _))) => match self.unstarted_portals.remove(name) {
+            (b'E', Some(_)) => match self.unstarted_portals.remove(portal_name) {
                 Some(statement) => statement,
-                None if self.cursor_names.contains(name) => RESUMPTION,
+                None if self.cursor_names.contains(portal_name) => RESUMPTION,
                 // The client's encoding may spell such a name differently.
-                None if !name.is_ascii() && !self.cursor_names.is_empty() => RESUMPTION,
+                None if !portal_name.is_ascii() && !self.cursor_names.is_empty() => RESUMPTION,
                 None => return,
             },
             (b'Q' | b'P' | b'B' | b'F', _) => Statement::UNKNOWN,
@@ -199,6 +207,22 @@ impl RefusedStatements {
             self.unstarted_portals.insert(name, statement);
         } else {
             self.insert_statement(statement, is_in_block);
+        }
+    }
+
+    /// Like `insert_portal`, for the unnamed portal if it has failed itself. It counts only if no refused Bind has created it.
+    pub fn insert_failed_unnamed_portal(&mut self, statement: Statement) {
+        self.unstarted_portals.insert(Bytes::new(), statement);
+    }
+
+    pub fn set_commit_statements(&mut self, statements: Vec<Statement>) {
+        self.commit_statements = statements;
+    }
+
+    /// Must run when the client requests a commit that fails or is skipped.
+    pub fn insert_commit_statements(&mut self) {
+        for statement in std::mem::take(&mut self.commit_statements) {
+            self.insert_statement(statement, false);
         }
     }
 
@@ -243,6 +267,7 @@ impl RefusedStatements {
         }
         // A later ROLLBACK belongs to another block.
         if has_commit {
+            self.insert_commit_statements();
             self.end_block(true);
         }
     }
@@ -257,10 +282,13 @@ impl RefusedStatements {
         self.byte_count = self.pending.keys().chain(self.replaced.keys()).map(Statement::count_bytes).sum();
     }
 
-    /// Must run once a backend accepts statements again, since the client may then reuse the names of its refused Parse messages
-    /// and of its portals.
+    /// Must run once a backend accepts statements again, since the client may then reuse the names of its refused Parse messages.
     pub fn clear_names(&mut self) {
         self.parsed_sources.clear();
+    }
+
+    /// Must run before a statement outside a failed block.
+    pub fn clear_portals(&mut self) {
         self.unstarted_portals.clear();
         self.cursor_names.clear();
         if self.pending.is_empty() && self.replaced.is_empty() {

@@ -69,8 +69,16 @@ pub fn commit_assignments(nesting_level: i32) {
     parent.parameter_timestamps.extend(child.parameter_timestamps);
 }
 
+/// Returns the statements of all assignments in order.
+pub fn list_statements() -> Vec<Statement> {
+    let levels = ASSIGNMENTS.borrow();
+    let entries = levels.values().flat_map(|each| each.statements.list_pending_statements());
+    entries.map(|(_, statement)| statement).collect()
+}
+
 /// Removes all assignments, and returns their statements in order.
 pub fn take_statements() -> impl Iterator<Item = Statement> {
-    let entries = ASSIGNMENTS.take().into_values().flat_map(|each| each.statements.list_pending_statements());
-    entries.map(|(_, statement)| statement)
+    let statements = list_statements();
+    ASSIGNMENTS.take();
+    statements.into_iter()
 }

@@ -25,7 +25,9 @@ use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag};
 use waterline_ipc::dispatch::{INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT};
-use waterline_ipc::refused_statements::{Arguments, RefusedStatements, Source, Statement, TOP_NESTING_LEVEL};
+use waterline_ipc::refused_statements::{
+    Arguments, RESUMPTION, RefusedStatements, Source, Statement, TOP_NESTING_LEVEL,
+};
 
 pub use self::assignments::record_assignment;
 pub use self::repetitions::observe_reply;
@@ -43,9 +45,6 @@ static DEADLINE: BackendLocal<Cell<Option<Instant>>> = BackendLocal::new(Cell::n
 
 static STATEMENTS: BackendLocal<RefCell<RefusedStatements>> = BackendLocal::new(RefCell::new(RefusedStatements::EMPTY));
 
-/// A refusal has failed the open subtransaction. Until a ROLLBACK TO, a COMMIT would roll back the transaction's assignments.
-static IS_SAVEPOINT_REFUSED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-
 pub fn replace_statements(statements: RefusedStatements) -> RefusedStatements {
     STATEMENTS.replace(statements)
 }
@@ -60,7 +59,7 @@ unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::T
     use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT};
     if matches!(event, XACT_EVENT_COMMIT | XACT_EVENT_ABORT) {
         STATEMENTS.borrow_mut().end_transaction(TOP_NESTING_LEVEL, event == XACT_EVENT_COMMIT);
-        IS_SAVEPOINT_REFUSED.set(false);
+        STATEMENTS.borrow_mut().set_commit_statements(Vec::new());
         assignments::discard_assignments(TOP_NESTING_LEVEL);
     }
 }
@@ -76,7 +75,7 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     let nesting_level = pg_sys::GetCurrentTransactionNestLevel();
     // ROLLBACK TO restarts the savepoint's subtransaction.
     if event == SUBXACT_EVENT_START_SUB {
-        IS_SAVEPOINT_REFUSED.set(false);
+        STATEMENTS.borrow_mut().set_commit_statements(Vec::new());
         assignments::discard_assignments(nesting_level);
     } else if event == SUBXACT_EVENT_COMMIT_SUB {
         assignments::commit_assignments(nesting_level);
@@ -144,9 +143,24 @@ unsafe fn list_unstarted_portals() -> Vec<(Bytes, Statement)> {
     portals.into_iter().map(describe_portal).collect()
 }
 
-/// Records the portals whose queries a FETCH or an Execute could have run at the failure.
-unsafe fn record_cursors() {
+/// The gateway records the messages of a buffered batch, but an earlier batch may have bound the portal whose Execute has failed.
+unsafe fn record_failed_portals(is_in_block: bool) {
+    let is_failed = |portal: &&pg_sys::PortalData| {
+        portal.visible && portal.status == pg_sys::PortalStatus::PORTAL_FAILED && !portal.sourceText.is_null()
+    };
+    for portal in block::iter_portals().filter(is_failed).collect::<Vec<_>>() {
+        let statement = build_statement(CStr::from_ptr(portal.sourceText).to_bytes(), Some(portal));
+        match CStr::from_ptr(portal.name).to_bytes() {
+            [] => STATEMENTS.borrow_mut().insert_failed_unnamed_portal(statement),
+            name => STATEMENTS.borrow_mut().insert_portal(Bytes::copy_from_slice(name), statement, is_in_block),
+        }
+    }
+}
+
+/// Records the portals whose queries could still run at the failure. Returns whether a commit would run any of them.
+unsafe fn record_cursors() -> bool {
     use pg_sys::PortalStatus::{PORTAL_ACTIVE, PORTAL_FAILED, PORTAL_READY};
+    let mut has_holdable_cursor = false;
     for portal in block::iter_portals() {
         // An error during a FETCH has already marked its cursor as failed.
         let is_open = portal.status == PORTAL_READY
@@ -156,8 +170,10 @@ unsafe fn record_cursors() {
         if portal.visible && is_open && has_rows && !portal.sourceText.is_null() {
             let (name, text) = (CStr::from_ptr(portal.name), CStr::from_ptr(portal.sourceText));
             STATEMENTS.borrow_mut().insert_cursor(name.to_bytes(), text.to_bytes());
+            has_holdable_cursor |= portal.cursorOptions & pg_sys::CURSOR_OPT_HOLD as i32 != 0;
         }
     }
+    has_holdable_cursor
 }
 
 pub fn is_refusing() -> bool {
@@ -190,13 +206,20 @@ pub unsafe fn observe_error(body: &[u8]) {
 #[cold]
 unsafe fn record_failed_message() {
     let is_in_block = pg_sys::IsTransactionBlock();
+    let resumption = record_cursors().then_some(RESUMPTION);
     if pg_sys::GetCurrentTransactionNestLevel() == TOP_NESTING_LEVEL {
-        record_lost_assignments(is_in_block);
+        for statement in assignments::take_statements().chain(resumption) {
+            STATEMENTS.borrow_mut().insert_statement(statement, is_in_block);
+        }
     } else {
-        IS_SAVEPOINT_REFUSED.set(true);
+        // Until a ROLLBACK TO, a COMMIT would roll back the transaction's assignments.
+        let statements = assignments::list_statements().into_iter().chain(resumption).collect();
+        STATEMENTS.borrow_mut().set_commit_statements(statements);
     }
-    // The failed or a skipped message may be an Execute, which has no text, or may read a cursor.
-    record_cursors();
+    if super::is_batch_buffered() && pg_sys::IsTransactionState() {
+        record_failed_portals(is_in_block);
+    }
+    // The failed or a skipped message may be an Execute, which has no text.
     for (name, statement) in list_unstarted_portals() {
         STATEMENTS.borrow_mut().insert_portal(name, statement, is_in_block);
     }
@@ -204,13 +227,6 @@ unsafe fn record_failed_message() {
         let statement = describe_statement();
         skipped_messages::begin_recording(statement.as_ref().map(|statement| statement.source.clone()), is_in_block);
         statement.into_iter().for_each(|statement| STATEMENTS.borrow_mut().insert_statement(statement, is_in_block));
-    }
-}
-
-#[cold]
-fn record_lost_assignments(is_in_block: bool) {
-    for statement in assignments::take_statements() {
-        STATEMENTS.borrow_mut().insert_statement(statement, is_in_block);
     }
 }
 
@@ -243,10 +259,13 @@ pub unsafe fn check_refusal(utility_statement: *const pg_sys::Node) {
         pg_sys::ExitOnAnyError |= DEADLINE.get().is_some_and(|deadline| Instant::now() >= deadline);
         Report::new("40001", PIPELINE_ERROR_MESSAGE).raise();
     }
-    if IS_SAVEPOINT_REFUSED.get() && is_commit_request(utility_statement) {
-        record_lost_assignments(false);
-    }
     if !STATEMENTS.borrow().is_empty() && !pg_sys::proc_exit_inprogress {
+        if is_commit_request(utility_statement) {
+            STATEMENTS.borrow_mut().insert_commit_statements();
+        }
+        if !pg_sys::IsAbortedTransactionBlockState() {
+            STATEMENTS.borrow_mut().clear_portals();
+        }
         repetitions::check_refused_statements(utility_statement);
     }
 }
