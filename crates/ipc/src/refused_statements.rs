@@ -6,7 +6,7 @@
 //! **Invariant.** Every statement that such a failure refuses, skips or rolls back enters this list, whatever its text. It leaves only if
 //! 1. it is known to assign no parameter for the session (a backend's `setting_changes` decides that),
 //! 2. it only assigns known parameters, and the client has assigned each of them since,
-//! 3. the client has repeated it, with the same arguments or with others for which it has assigned every parameter that it may, or
+//! 3. the client has repeated it, with the same arguments unless these cannot compute a parameter's name, or
 //! 4. the client has rolled back its block, or has run DISCARD ALL.
 //!
 //! While the list has entries, the session runs only assignments, DEALLOCATE, transaction statements and repetitions. Anything else ends it.

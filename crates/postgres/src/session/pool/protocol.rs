@@ -143,7 +143,6 @@ unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *c
     if IS_BUFFERING_MESSAGE.take() {
         return put_blocking();
     }
-    refusal::observe_reply(message_type as u8);
     match message_type as u8 {
         ERROR_RESPONSE => refusal::observe_error(std::slice::from_raw_parts(body.cast(), length)),
         READY_FOR_QUERY => {
@@ -214,7 +213,6 @@ unsafe extern "C-unwind" fn put_message(message_type: c_char, body: *const c_cha
         IS_NOTICE_DROPPED.set(true);
     } else {
         let body = if length == 0 { &[] } else { std::slice::from_raw_parts(body.cast::<u8>(), length) };
-        refusal::observe_reply(message_type as u8);
         super::output::put_message(message_type as u8, body);
     }
     0

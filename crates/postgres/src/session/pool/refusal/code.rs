@@ -20,8 +20,6 @@ const WORDS_BEFORE_EXECUTE: [&str; 8] = ["in", "for", "query", "as", "explain", 
 const MAX_CODE_DEPTH: usize = 8;
 /// The depth of a client's text is 0.
 const FUNCTION_BODY_DEPTH: usize = 1;
-/// Stands for the parameters of RESET ALL.
-pub const ALL_PARAMETERS: &str = "*";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Change {
@@ -37,8 +35,6 @@ pub enum Change {
 #[derive(Default)]
 pub struct CodeSummary {
     pub change: Change,
-    /// The constant names of the parameters that the code may assign, in lower case.
-    pub parameter_names: BTreeSet<String>,
     /// The code has a SET, RESET, DISCARD or `set_config` that counts.
     pub has_explicit_change: bool,
     /// The code has a FETCH or MOVE command, which runs a cursor's query.
@@ -93,10 +89,6 @@ impl CodeSummary {
         Self { change, ..Self::default() }
     }
 
-    pub fn from_parameter_name(name: &str) -> Self {
-        Self { parameter_names: [name.to_ascii_lowercase()].into(), ..Self::from_change(Change::Named) }
-    }
-
     /// Returns `None` if the effects of `text` are unknown.
     unsafe fn add_code(&mut self, text: &[u8], depth: usize, context: CodeContext) -> Option<Change> {
         self.add_tokens(&scan_tokens(text).filter(|_| depth < MAX_CODE_DEPTH)?, depth, context)
@@ -133,15 +125,9 @@ impl CodeSummary {
             "set" | "reset" | "discard" if next_word.is_some() && is_command() => {
                 self.has_explicit_change = true;
                 let statement = split_statement(after);
-                let name = match statement {
-                    [all] if all.is_keyword("all") => Some(ALL_PARAMETERS.into()),
-                    _ => parse_parameter_name(statement).filter(|name| !name.contains(DYNAMIC_NAME)),
-                };
-                // Only DISCARD ALL assigns parameters, and it fails in a function.
-                if word != "discard" {
-                    self.parameter_names.insert(name?.to_ascii_lowercase());
-                }
-                Some(Change::Named)
+                let has_constant_name =
+                    parse_parameter_name(statement).is_some_and(|name| !name.contains(DYNAMIC_NAME));
+                (has_constant_name || !statement.iter().any(is_dynamic_name)).then_some(Change::Named)
             }
             SET_FUNCTION => {
                 let arguments = split_call(&tokens[index..]).map(|(_, arguments, _)| arguments).unwrap_or_default();
@@ -149,10 +135,8 @@ impl CodeSummary {
                     return Some(Change::None);
                 }
                 self.has_explicit_change = true;
-                let [name, _, _] = arguments[..] else { return None };
-                let Token::Literal(name) = get_operand(name)? else { return None };
-                self.parameter_names.insert(name.to_ascii_lowercase());
-                Some(Change::Named)
+                matches!(arguments[..], [name, _, _] if matches!(get_operand(name), Some(Token::Literal(_))))
+                    .then_some(Change::Named)
             }
             "fetch" | "move" if is_command() => {
                 self.has_cursor_command = true;

@@ -30,7 +30,6 @@ use waterline_ipc::refused_statements::{
 };
 
 pub use self::assignments::record_assignment;
-pub use self::repetitions::observe_reply;
 pub use self::skipped_messages::end_recording;
 use super::output::find_field;
 use super::{block, interrupts};

@@ -15,8 +15,8 @@ pub unsafe fn summarize_tree(tree: &str, context: CodeContext) -> Vec<CodeSummar
         if oid.parse() == Ok(pg_sys::F_SET_CONFIG) {
             let arguments = list_arguments();
             if !matches!(arguments[..], [_, _, is_local] if is_true_constant(is_local)) {
-                let name = get_text(&arguments, 0);
-                summaries.push(name.map(|name| CodeSummary::from_parameter_name(&String::from_utf8_lossy(&name))));
+                let has_constant_name = arguments.first().is_some_and(|name| name.starts_with("{CONST "));
+                summaries.push(has_constant_name.then(|| CodeSummary::from_change(Change::Named)));
             }
         } else if let Some(function) = context.query_functions.iter().find(|each| oid.parse() == Ok(each.oid.to_u32()))
         {

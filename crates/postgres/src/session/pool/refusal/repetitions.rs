@@ -9,9 +9,8 @@ use pgrx::pg_sys::{self, NodeTag};
 use waterline_ipc::refused_statements::{Arguments, Source, Statement};
 
 use super::arguments::{get_bound_text, get_refused_text, has_same_values};
-use super::assignments::is_assigned_by_message;
-use super::code::{CodeContext, list_assigned_parameters, summarize_code};
-use super::setting_changes::{list_reachable_parameters, may_change_settings};
+use super::code::{Change, CodeContext, list_assigned_parameters, summarize_code};
+use super::setting_changes::may_change_settings;
 use super::tokens::catch_invalid_text;
 use super::{STATEMENTS, find_message_portal, find_prepared_text, get_statement_text};
 use crate::pg::error::Report;
@@ -19,27 +18,6 @@ use crate::pg::local::BackendLocal;
 
 /// Borrowed during a check, because the input function of an argument may run statements.
 static REENTRY_GUARD: BackendLocal<RefCell<()>> = BackendLocal::new(RefCell::new(()));
-
-const COMMAND_COMPLETE: u8 = b'C';
-const PORTAL_SUSPENDED: u8 = b's';
-
-/// An execution of a refused text with other arguments. It replaces `statements` only if it assigns every parameter that they may.
-struct Replacement {
-    /// The start time of its message.
-    timestamp: pg_sys::TimestampTz,
-    statements: Vec<Statement>,
-    parameter_names: BTreeSet<String>,
-    /// The execution is not itself the repetition of a statement that failed before all of `statements`.
-    is_required: bool,
-}
-
-static REPLACEMENT: BackendLocal<RefCell<Option<Replacement>>> = BackendLocal::new(RefCell::new(None));
-
-impl Replacement {
-    unsafe fn is_current(&self) -> bool {
-        self.timestamp == pg_sys::GetCurrentStatementStartTimestamp()
-    }
-}
 
 /// No result or privilege depends on such a parameter.
 fn is_harmless_parameter(name: &str) -> bool {
@@ -95,62 +73,27 @@ unsafe fn accept_setting_change(utility_statement: *const pg_sys::Node, nesting_
     true
 }
 
-/// Settles the statements that `text` repeats with the arguments in `list`. Returns the sequence number of the repeated one, if any,
-/// and the replacement that the execution's end decides.
-unsafe fn accept_repetition(
-    text: &Bytes,
-    list: pg_sys::ParamListInfo,
-    nesting_level: i32,
-) -> (Option<u64>, Option<Replacement>) {
+/// Settles the statements that `text` repeats with the arguments in `list`. Returns the sequence number of the repeated one, if any.
+unsafe fn accept_repetition(text: &Bytes, list: pg_sys::ParamListInfo, nesting_level: i32) -> Option<u64> {
     let source = Source::Text(text.clone());
-    let mut pending = STATEMENTS.borrow().list_pending_statements();
-    pending.retain(|(_, each)| each.source == source);
-    let mut candidates = [STATEMENTS.borrow().list_replaced_statements(&source), pending.clone()].concat();
+    let mut candidates = STATEMENTS.borrow().list_replaced_statements(&source);
+    candidates
+        .extend(STATEMENTS.borrow().list_pending_statements().into_iter().filter(|(_, each)| each.source == source));
+    // Other arguments count as a repetition, unless they can compute a parameter's name.
     let has_arguments = !list.is_null() && candidates.iter().any(|(_, each)| each.arguments != Arguments::Unbound);
     let cursor_sources = STATEMENTS.borrow().list_cursor_sources();
-    let mut names =
-        if has_arguments { list_reachable_parameters(text, &cursor_sources) } else { Some(BTreeSet::new()) };
-    names.iter_mut().for_each(|names| names.retain(|name| !is_harmless_parameter(name)));
-    // Other arguments may select other parameters.
-    if names.as_ref().is_none_or(|names| !names.is_empty() && !pending.is_empty()) {
+    if has_arguments && may_change_settings([&text[..]], &cursor_sources, Change::Unnamed) {
         candidates.retain(|(_, each)| has_same_values(&each.arguments, list));
     }
     candidates.iter().for_each(|(_, each)| STATEMENTS.borrow_mut().accept_statement(each, nesting_level));
-    let repeated_number = candidates.iter().map(|&(sequence_number, _)| sequence_number).max();
-    pending.retain(|&(number, _)| candidates.iter().all(|candidate| candidate.0 != number));
-    let (Some(parameter_names), Some(&(first_number, _)), Some(&(last_number, _))) =
-        (names, pending.first(), pending.last())
-    else {
-        return (repeated_number, None);
-    };
-    let replacement = Replacement {
-        timestamp: pg_sys::GetCurrentStatementStartTimestamp(),
-        statements: pending.into_iter().map(|(_, statement)| statement).collect(),
-        parameter_names,
-        is_required: repeated_number.is_none_or(|repeated_number| first_number < repeated_number),
-    };
-    (repeated_number.max(Some(last_number)), Some(replacement))
+    candidates.iter().map(|&(sequence_number, _)| sequence_number).max()
 }
 
-/// Must run before each message to the client.
-#[inline]
-pub unsafe fn observe_reply(message_type: u8) {
-    if matches!(message_type, COMMAND_COMPLETE | PORTAL_SUSPENDED)
-        && let Some(replacement) = REPLACEMENT.take()
-        && replacement.is_current()
-    {
-        complete_replacement(&replacement);
-    }
-}
-
-#[cold]
-unsafe fn complete_replacement(replacement: &Replacement) {
-    if replacement.parameter_names.iter().all(|name| is_assigned_by_message(name)) {
-        let nesting_level = pg_sys::GetCurrentTransactionNestLevel();
-        replacement.statements.iter().for_each(|each| STATEMENTS.borrow_mut().accept_statement(each, nesting_level));
-    } else if replacement.is_required {
-        end_session();
-    }
+/// Returns whether a COMMIT or ROLLBACK in a procedure or a DO block has started the current transaction. Any other has the start
+/// time of its first message.
+unsafe fn is_procedure_transaction() -> bool {
+    !pg_sys::IsTransactionBlock()
+        && pg_sys::GetCurrentTransactionStartTimestamp() > pg_sys::GetCurrentStatementStartTimestamp()
 }
 
 #[cold]
@@ -176,16 +119,13 @@ pub unsafe fn check_refused_statements(utility_statement: *const pg_sys::Node) {
         statements.resolve_statements(|statement| resolve_statement(statement));
         STATEMENTS.replace(statements);
     }
-    // A nested statement of a replacement has passed this check with it.
-    if !STATEMENTS.borrow().has_pending_statements()
-        || REPLACEMENT.borrow().as_ref().is_some_and(|each| each.is_current())
-    {
+    if !STATEMENTS.borrow().has_pending_statements() {
         return;
     }
     let (text, nesting_level) =
         (Bytes::copy_from_slice(text.unwrap_or_default()), pg_sys::GetCurrentTransactionNestLevel());
     let list = find_message_portal(&text).map_or(std::ptr::null_mut(), |portal| portal.portalParams);
-    let (repeated_number, replacement) = accept_repetition(&text, list, nesting_level);
+    let repeated_number = accept_repetition(&text, list, nesting_level);
     if accept_setting_change(utility_statement, nesting_level) {
         return;
     }
@@ -193,6 +133,10 @@ pub unsafe fn check_refused_statements(utility_statement: *const pg_sys::Node) {
         && let Some(names) = list_assigned_parameters(&text, |number| get_bound_text(list, number))
     {
         return names.into_iter().for_each(|name| accept_parameter(name, nesting_level));
+    }
+    // The CALL or DO has passed this check. After its COMMIT, 40001 would make the client repeat committed work.
+    if is_procedure_transaction() {
+        return;
     }
     // A client repeats its changes of settings, and the executions of one text, in their order. Any other statement may belong
     // behind all of them, even if it was refused.
@@ -202,11 +146,9 @@ pub unsafe fn check_refused_statements(utility_statement: *const pg_sys::Node) {
     let mut statements = STATEMENTS.borrow().list_pending_statements();
     statements.retain(|(sequence_number, statement)| {
         let is_later = repeated_number.is_some_and(|repeated_number| *sequence_number > repeated_number);
-        let has_same_text = statement.source == source;
-        !(is_later && (is_explicit_change || has_same_text) || has_same_text && replacement.is_some())
+        !(is_later && (is_explicit_change || statement.source == source))
     });
     remove_harmless_statements(&statements.into_iter().map(|(_, statement)| statement).collect::<Vec<_>>());
-    REPLACEMENT.replace(replacement);
 }
 
 /// Ends the session unless all of `statements` are known to change no setting.
@@ -219,7 +161,10 @@ unsafe fn remove_harmless_statements(statements: &[Statement]) {
         _ => None,
     });
     let cursor_sources = STATEMENTS.borrow().list_cursor_sources();
-    if texts.collect::<Option<BTreeSet<_>>>().is_none_or(|texts| may_change_settings(texts, &cursor_sources)) {
+    if texts
+        .collect::<Option<BTreeSet<_>>>()
+        .is_none_or(|texts| may_change_settings(texts, &cursor_sources, Change::Named))
+    {
         end_session();
     }
     STATEMENTS.borrow_mut().remove_statements(statements);

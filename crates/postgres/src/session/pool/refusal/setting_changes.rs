@@ -106,8 +106,11 @@ unsafe fn summarize_function(
     context: CodeContext,
 ) -> CodeSummary {
     let language = CStr::from_ptr(pg_sys::get_language_name(function.prolang, false));
-    if !KNOWN_LANGUAGES.contains(&language) || language == c"c" && may_assign_parameter(function, library, body) {
+    if !KNOWN_LANGUAGES.contains(&language) {
         return CodeSummary::from_change(Change::Unnamed);
+    }
+    if language == c"c" && may_assign_parameter(function, library, body) {
+        return CodeSummary::from_change(Change::Named);
     }
     summarize_function_body(body, context)
 }
@@ -273,28 +276,16 @@ impl CatalogSummary {
     }
 }
 
-/// Returns whether any of `texts` may change a setting. Must run in a transaction.
-pub unsafe fn may_change_settings<'a>(texts: impl IntoIterator<Item = &'a [u8]>, cursor_sources: &[Source]) -> bool {
+/// Returns whether any of `texts` may make a change of at least `min_change`. Must run in a transaction.
+pub unsafe fn may_change_settings<'a>(
+    texts: impl IntoIterator<Item = &'a [u8]>,
+    cursor_sources: &[Source],
+    min_change: Change,
+) -> bool {
     let summary = ffi::with_temporary_context(|| read_catalog_summary());
     let statements = texts.into_iter().map(|text| summary.summarize_statement(text));
     let has_changing_cursor = summary.has_changing_cursor(cursor_sources);
     summary.may_reach_change(statements, |code| {
-        code.change != Change::None || has_changing_cursor && code.has_cursor_command
+        code.change >= min_change || has_changing_cursor && code.has_cursor_command
     })
-}
-
-/// Returns the parameters that `text` may assign for the session, or `None` if they are unknown. Must run in a transaction.
-pub unsafe fn list_reachable_parameters(text: &[u8], cursor_sources: &[Source]) -> Option<BTreeSet<String>> {
-    let summary = ffi::with_temporary_context(|| read_catalog_summary());
-    let statement = summary.summarize_statement(text);
-    let has_changing_cursor = summary.has_changing_cursor(cursor_sources);
-    let is_unknown =
-        |code: &CodeSummary| code.change == Change::Unnamed || has_changing_cursor && code.has_cursor_command;
-    if summary.may_reach_change([&statement], is_unknown) {
-        return None;
-    }
-    let sources = summary.sources.iter().map(|(_, source)| source).chain([&statement]);
-    let mut names: BTreeSet<_> = sources.flat_map(|source| &source.parameter_names).cloned().collect();
-    names.retain(|name| summary.may_reach_change([&statement], |code| code.parameter_names.contains(name)));
-    Some(names)
 }
