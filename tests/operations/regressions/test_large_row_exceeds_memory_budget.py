@@ -10,7 +10,7 @@ from pageserver.regressions.test_reads_exceed_memory_budget import get_peak_mib
 
 XFAIL_REASON = (
     "crash: A row for which a `memory_budget` is too small is refused, but concurrent commits of rows near that limit"
-    " can exceed it. With 512 MiB, 16 rows of 49 MiB took a log node on a loaded machine to 565 MiB. The test needs"
+    " can exceed it. With 512 MiB, 16 rows of 49 MiB took the log's leader to between 419 and 636 MiB. The test needs"
     " `--full-size`."
 )
 BUDGET_MIB = 512

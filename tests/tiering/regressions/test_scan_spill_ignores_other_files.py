@@ -55,7 +55,9 @@ def test_scans_and_backends_share_the_budget(start_cluster, tmp_path: Path) -> N
     load_overlapping_files(cluster, tmp_path)
     create_report_sql = f"CREATE TEMPORARY TABLE report AS {ROWS_SQL}"
     with connect_without_offload(cluster) as reader, connect_without_offload(cluster) as writer:
-        reader.execute(f"BEGIN; DECLARE newest CURSOR FOR {SCAN_SQL}; FETCH 1 FROM newest")
+        # The first scan after a load can spill twice, which exceeds the budget.
+        open_cursor_sql = f"BEGIN; DECLARE newest CURSOR FOR {SCAN_SQL}; FETCH 1 FROM newest"
+        wait_until(lambda: try_execute(reader, "ROLLBACK") and try_execute(reader, open_cursor_sql), "an open cursor")
         with pytest.raises(psycopg.errors.DiskFull, match=BUDGET_ERROR):
             writer.execute(create_report_sql)
         reader.execute("ROLLBACK")
