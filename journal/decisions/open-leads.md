@@ -9,6 +9,12 @@ Models that tested the core, the connectors and the operator's tools reported th
 | One of 30 dumps of a slot's snapshot beside a loop of REINDEX CONCURRENTLY omitted the index, and seven failed | It fits the exception in `remote_reindex_removes_index_from_dump` for a dump that starts after the wait. Not compared with PostgreSQL |
 | psycopg pipelines under cancellation sometimes raised "cannot exit pipeline mode while busy" | Seen on 36170240. Not compared with PostgreSQL |
 | The query server answers some FULL JOINs with LATERAL that PostgreSQL refuses | 15 of 1,563 generated queries |
+| A PL/pgSQL query that waits while rows move from the default partition to a newly attached one misses them | Stock PostgreSQL does too with an uncached plan, but not with a cached one. With PREPARE it was right. The backend pool may explain it |
+| The query server answers some invalid groupings, such as `SELECT r, +r ... GROUP BY ROLLUP (+r)` | 8 of 532 statements |
+| In a read-only transaction, ALTER SEQUENCE by a role that does not own it gives 42501, and PostgreSQL 25006 | Since f46e8e7d, which checks the owner before PostgreSQL checks the transaction |
+| A load that DDL has discarded reports "COPY has read 0" instead of the DDL | Seen on 8722d291. Nothing is loaded |
+| `waterline load` refuses DuckDB's Parquet v2 files whose 32-bit deltas overflow | No bug: PyArrow refused the same 24 of 60 files |
+| One concurrent program stalled for 40 s at a load average above 200 | Untraced. Afterwards no backend was stuck, and `verify` passed |
 | A repeated cutover may fail if a table's owner lacks SELECT | Read, not run |
 | A page server opens a log connection for each fetch of a skipped commit's rows, so sustained cache misses could exhaust ephemeral ports | Read, not run |
 | With a falsely IMMUTABLE index function that reads its own table, ALTER TYPE leaves an index that `verify` reports, and an unrelated upsert during it gives XX001 | Seen on ca48bc25. Stock PostgreSQL dropped the connection in the second case |
