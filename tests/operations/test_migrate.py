@@ -162,7 +162,7 @@ def test_report_lists_every_refusal_and_leaves_the_source_unchanged(migration: M
     ("statement", "cause"),
     [
         ("ALTER TABLE items ADD note text; INSERT INTO items VALUES (2, 2, 'x')", "TABLE public.items"),
-        ("ALTER TABLE items ALTER amount TYPE int USING amount * 100", "public.items was replaced"),
+        ("ALTER TABLE items ALTER amount TYPE int USING amount * 100", "public.items was renamed or replaced"),
         ("CREATE TABLE keyless AS SELECT 1 AS id; UPDATE keyless SET id = 2", "TABLE public.keyless"),
     ],
 )
