@@ -126,3 +126,24 @@ The two caches of entries have a limit of 64 MiB each, and the indexes of positi
 **The compactor** keeps only the manifest and a cache of 1/32 of its budget between jobs. Its samples depend on the running job, and range from 209 to 457 MiB. The last
 quarter's median is 2% above the first's. Its last ten samples were all at least 275 MiB, which is unexplained but fits the same cause: in the further run, about 70 MiB
 were missing from its partly used huge pages.
+
+## With and without huge pages
+
+Two clusters ran the same form side by side for 100 minutes, on a development build of 8722d291, at a load average of 80 to 340. One had transparent huge pages
+disabled by `prctl`. Each made about 16,000 folds, and the counts stayed level. These are the medians of anonymous memory by quarter, in MiB:
+
+| Node | With huge pages | Without |
+|---|---|---|
+| log-0 | 193, 192, 189, 188 | 150, 158, 158, 158 |
+| log-1 | 273, 281, 277, 280 | 187, 208, 205, 206 |
+| log-2 | 156, 164, 164, 163 | 129, 145, 144, 145 |
+| Compactor | 253, 262, 258, 258 | 160, 151, 152, 149 |
+| Largest page server | 157, 175, 182, 186 | 156, 176, 185, 192 |
+| Transcoder | 60, 90, 100, 108 | 58, 90, 102, 107 |
+
+**The log nodes' steps come from huge pages.** `smaps_rollup` was read every 20 s. With huge pages, each log node rose by 16 to 28 MiB within a minute, in the order
+of the nodes, at minutes 7, 9 and 13, while its `AnonHugePages` rose by 40 to 84 MiB. Without them no log node rose by 14 MiB in a minute after the start. The steps came in the
+first quarter this time, so the log nodes and the compactor passed the check in both runs.
+
+**Both runs failed it for the transcoder,** which has no huge pages with this budget. It rose by 20% from the second quarter to the last, and more slowly each quarter.
+Its cache of key pages, which was far from its limit, accounts for 5 of those 18 MiB. The rest is unexplained. The final check of invariants was not reached.

@@ -5,8 +5,8 @@ import pytest
 from tiering import test_tiering
 
 XFAIL_REASON = (
-    "other: In two hours of steady load with repeated `waterline tier --evict`, the memory of two log nodes and the "
-    "compactor rose by 11 to 12%. No leak was found, and the cause is unconfirmed. The test needs `--full-size`."
+    "other: In 100 minutes of steady load with repeated `waterline tier --evict`, the transcoder's memory rose from 90 "
+    "to 107 MiB after its warm-up, ever more slowly. The cause is unconfirmed. The test needs `--full-size`."
 )
 
 
