@@ -177,6 +177,7 @@
 - [cached_plan_repeats_constant_call](bugs/cached_plan_repeats_constant_call.md)
 - [cached_statement_keeps_old_lexemes](bugs/cached_statement_keeps_old_lexemes.md)
 - [cached_statement_omits_error_position](bugs/cached_statement_omits_error_position.md)
+- [cancel_closes_before_signal](bugs/cancel_closes_before_signal.md)
 - [cancel_fails_unsent_query](bugs/cancel_fails_unsent_query.md)
 - [cancel_lost_before_statement](bugs/cancel_lost_before_statement.md)
 - [cancel_lost_behind_lone_sync](bugs/cancel_lost_behind_lone_sync.md)
@@ -302,6 +303,7 @@
 - [A transaction's own DDL broke its snapshot](bugs/ddl_in_repeatable_read.md)
 - [The DDL of a node that died during its commit arrived late](bugs/ddl_of_dead_node_is_late.md)
 - [DDL outlasted `statement_timeout` while the page servers were down](bugs/ddl_outlasts_statement_timeout.md)
+- [ddl_starves_index_build_cleanup](bugs/ddl_starves_index_build_cleanup.md)
 - [A node terminated the session that ran DDL](bugs/ddl_terminates_its_own_session.md)
 - [deadlock_after_adding_page_server](bugs/deadlock_after_adding_page_server.md)
 - [deadlock_outlasts_page_server_partition](bugs/deadlock_outlasts_page_server_partition.md)
@@ -349,11 +351,13 @@
 - [emptied_table_stalls_migration](bugs/emptied_table_stalls_migration.md)
 - [`status` listed no problem for a bucket that had lost its objects](bugs/empty_bucket_is_healthy.md)
 - [ended_claims_block_other_nodes](bugs/ended_claims_block_other_nodes.md)
+- [ended_scans_retain_disk_budget](bugs/ended_scans_retain_disk_budget.md)
 - [ended_speculation_overflows_row_queue](bugs/ended_speculation_overflows_row_queue.md)
 - [The engines' defaults changed reports](bugs/engine_defaults_change_reports.md)
 - [Engines round cents differently](bugs/engines_round_cents_differently.md)
 - [Enum comparisons reported data loss after a built-in database was dropped](bugs/enum_after_dropping_builtin_database.md)
 - [Equal constants merged two grouping keys](bugs/equal_constants_merge_grouping_keys.md)
+- [equal_keys_in_same_sets_are_refused](bugs/equal_keys_in_same_sets_are_refused.md)
 - [escalated_advisory_lock_stays](bugs/escalated_advisory_lock_stays.md)
 - [escalated_lock_blocks_other_rows](bugs/escalated_lock_blocks_other_rows.md)
 - [escalated_wait_hits_new_row](bugs/escalated_wait_hits_new_row.md)
@@ -370,6 +374,7 @@
 - [A failing ANALYZE stopped the purge of statistics](bugs/failed_analyze_stops_statistics_purge.md)
 - [failed_blocks_stall_flash_sale](bugs/failed_blocks_stall_flash_sale.md)
 - [A refused DROP DATABASE restarted its node](bugs/failed_drop_database_restarts_node.md)
+- [failed_execute_hides_refused_set](bugs/failed_execute_hides_refused_set.md)
 - [failed_first_read_is_repeated](bugs/failed_first_read_is_repeated.md)
 - [failed_first_statement_fixes_no_snapshot](bugs/failed_first_statement_fixes_no_snapshot.md)
 - [failed_get_changes_consumes_slot](bugs/failed_get_changes_consumes_slot.md)
@@ -380,6 +385,7 @@
 - [A fenced cluster deleted a position that the restored one had pinned](bugs/fenced_cluster_collects.md)
 - [A fenced cluster acknowledged writes and answered without them](bugs/fenced_cluster_reads.md)
 - [fenced_session_reads_locked_row](bugs/fenced_session_reads_locked_row.md)
+- [fetch_hides_refused_set](bugs/fetch_hides_refused_set.md)
 - [A low max_worker_processes stopped a compute node](bugs/few_worker_processes_stop_node.md)
 - [Filters failed after a `numeric` was widened](bugs/filter_after_widening_numeric.md)
 - [filtered_transaction_times_out_subscriber](bugs/filtered_transaction_times_out_subscriber.md)
@@ -422,6 +428,7 @@
 - [Transactions that queued for one row starved the DDL of another node](bugs/hot_row_writers_starve_ddl.md)
 - [A scan of a large hot table failed in an outage of the object store](bugs/hot_rows_fail_in_store_outage.md)
 - [Iceberg engines order enums and collated text by bytes](bugs/iceberg_order_of_enums_and_collations.md)
+- [identical_retry_ends_session](bugs/identical_retry_ends_session.md)
 - [COPY with an identity column refused tableoid in its condition](bugs/identity_copy_refuses_tableoid.md)
 - [idle_session_stays_in_stream](bugs/idle_session_stays_in_stream.md)
 - [A function saw a commit that happened during its statement's wait for a row](bugs/immutable_function_reads_after_row_wait.md)
@@ -533,6 +540,7 @@
 - [A migration computes index keys and generated columns in UTC](bugs/migration_evaluates_expressions_in_utc.md)
 - [A migration fails after a rotation of `cluster_secret`](bugs/migration_fails_after_secret_rotation.md)
 - [A migration fails on hash partitions by an enum](bugs/migration_fails_on_enum_hash_partitions.md)
+- [migration_fails_on_generated_byte_prefix](bugs/migration_fails_on_generated_byte_prefix.md)
 - [migration_fails_on_stable_partition_check](bugs/migration_fails_on_stable_partition_check.md)
 - [migration_fails_without_owner_execute](bugs/migration_fails_without_owner_execute.md)
 - [migration_folds_source_index_as_superuser](bugs/migration_folds_source_index_as_superuser.md)
@@ -544,8 +552,11 @@
 - [A migration compares keys differently from their index](bugs/migration_key_condition_differs_from_index.md)
 - [A migration publishes its own tables, and invalidates a partition's check](bugs/migration_known_differences.md)
 - [migration_logs_secret_settings](bugs/migration_logs_secret_settings.md)
+- [migration_misses_exchanged_tables](bugs/migration_misses_exchanged_tables.md)
+- [migration_misses_replaced_attribute](bugs/migration_misses_replaced_attribute.md)
 - [migration_prefers_owner_search_path](bugs/migration_prefers_owner_search_path.md)
 - [migration_recomputes_referenced_generated_column](bugs/migration_recomputes_referenced_generated_column.md)
+- [migration_recomputes_stateful_search_values](bugs/migration_recomputes_stateful_search_values.md)
 - [A migration refuses a source with a newer minor version](bugs/migration_refuses_patched_source.md)
 - [A migration rejects a compute certificate for a public host name](bugs/migration_rejects_public_host_name.md)
 - [A migration's report executes the contents of a string](bugs/migration_report_executes_string_contents.md)
@@ -712,6 +723,7 @@
 - [A read at an LSN that a restore had dropped returned the restored state](bugs/read_in_lost_range_after_restore.md)
 - [read_only_transaction_blocks_slot_creation](bugs/read_only_transaction_blocks_slot_creation.md)
 - [Reads exceeded memory_budget](bugs/reads_exceed_memory_budget.md)
+- [receiver_confirmation_hides_advanced_slot](bugs/receiver_confirmation_hides_advanced_slot.md)
 - [A recheck after a lock wait read the wrong partition](bugs/recheck_prunes_wrong_partition.md)
 - [A recheck read another row's correlated WITH query](bugs/recheck_reads_cte_of_other_row.md)
 - [A recreated delta replaced a pin's manifest](bugs/recreated_delta_replaces_pin.md)
@@ -754,6 +766,7 @@
 - [A process lost the log after all of its nodes were replaced](bugs/replaced_log_nodes_are_not_found.md)
 - [A replaced log that started slowly acknowledged commits](bugs/replaced_log_starts_slowly_and_commits.md)
 - [An orphan row committed despite its foreign key](bugs/replaced_row_skips_foreign_key.md)
+- [replacement_fails_after_commit](bugs/replacement_fails_after_commit.md)
 - [replication_login_needs_no_privilege](bugs/replication_login_needs_no_privilege.md)
 - [report_refuses_check_of_other_table](bugs/report_refuses_check_of_other_table.md)
 - [report_skips_unpublished_generated_column](bugs/report_skips_unpublished_generated_column.md)
@@ -788,6 +801,7 @@
 - [rolled_back_parent_ddl_drops_feed_changes](bugs/rolled_back_parent_ddl_drops_feed_changes.md)
 - [rolled_back_set_replaces_refused_set](bugs/rolled_back_set_replaces_refused_set.md)
 - [A key of ROLLUP masked a part of another expression](bugs/rollup_key_masks_dependent_column.md)
+- [rollup_merges_repeated_column](bugs/rollup_merges_repeated_column.md)
 - [rotation_invalidates_slot_snapshot](bugs/rotation_invalidates_slot_snapshot.md)
 - [The largest `timestamp(0)` could not be read](bugs/rounded_timestamp_is_unreadable.md)
 - [row_lock_missing_from_monitoring](bugs/row_lock_missing_from_monitoring.md)
@@ -805,6 +819,7 @@
 - [scan_after_load_exceeds_memory_budget](bugs/scan_after_load_exceeds_memory_budget.md)
 - [A scan evaluated a comparison once and early](bugs/scan_bound_evaluated_early.md)
 - [scan_spill_exceeds_disk_budget](bugs/scan_spill_exceeds_disk_budget.md)
+- [scan_spill_ignores_other_files](bugs/scan_spill_ignores_other_files.md)
 - [scan_without_permit_rereads_files](bugs/scan_without_permit_rereads_files.md)
 - [A cluster with another's prefix folded its rows into the other's files](bugs/second_cluster_takes_over_prefix.md)
 - [nextval descended under a transaction's second lock](bugs/second_lock_keeps_sequence_range.md)
@@ -818,6 +833,7 @@
 - [SERIALIZABLE forgot the read of an insert that was rolled back](bugs/serializable_forgets_undone_read.md)
 - [A SERIALIZABLE load failed because of its own rows](bugs/serializable_load_fails_on_own_rows.md)
 - [A rewrite let SERIALIZABLE transactions commit a cycle](bugs/serializable_order_reversed_by_rewrite.md)
+- [service_options_replace_migration_settings](bugs/service_options_replace_migration_settings.md)
 - [session_covers_fewer_partitions](bugs/session_covers_fewer_partitions.md)
 - [session_state_differences](bugs/session_state_differences.md)
 - [share_locks_merge_into_table_lock](bugs/share_locks_merge_into_table_lock.md)
@@ -834,6 +850,7 @@
 - [skipped_merge_delete_blocks_key_share](bugs/skipped_merge_delete_blocks_key_share.md)
 - [An UPDATE after SKIP LOCKED undid another commit](bugs/skipped_moved_row_loses_update.md)
 - [An UPDATE kept a lock on a row that it never saw](bugs/skipped_update_locks_new_row.md)
+- [slot_disconnect_fails_lock_waiters](bugs/slot_disconnect_fails_lock_waiters.md)
 - [slot_misses_rows_of_uncommitted_table](bugs/slot_misses_rows_of_uncommitted_table.md)
 - [slot_retains_purged_rows](bugs/slot_retains_purged_rows.md)
 - [slot_snapshot_needs_no_privilege](bugs/slot_snapshot_needs_no_privilege.md)
@@ -871,6 +888,7 @@
 - [Text that a statement builds exceeds memory_budget](bugs/string_result_exceeds_memory_budget.md)
 - [A grouping key with a subquery was computed again after grouping](bugs/subquery_grouping_key_is_recomputed.md)
 - [subquery_reads_virtual_column_as_null](bugs/subquery_reads_virtual_column_as_null.md)
+- [subquery_without_from_panics](bugs/subquery_without_from_panics.md)
 - [substitute_keeps_epoch](bugs/substitute_keeps_epoch.md)
 - [sudden_load_moves_shards](bugs/sudden_load_moves_shards.md)
 - [The cleanup of a canceled index build raced with its completion](bugs/superseded_build_cleanup_races.md)
@@ -964,6 +982,7 @@
 - [READ COMMITTED failed after a row was moved and deleted](bugs/wait_for_moved_and_deleted_row.md)
 - [waiter_reads_other_table_late](bugs/waiter_reads_other_table_late.md)
 - [waiter_takes_snapshot_late](bugs/waiter_takes_snapshot_late.md)
+- [waiting_alter_sequence_reads_stale_page](bugs/waiting_alter_sequence_reads_stale_page.md)
 - [waiting_scans_block_other_tables](bugs/waiting_scans_block_other_tables.md)
 - [waiting_upsert_repeats_function](bugs/waiting_upsert_repeats_function.md)
 - [weak_lock_keeps_sequence_range](bugs/weak_lock_keeps_sequence_range.md)
