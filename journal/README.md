@@ -269,6 +269,7 @@
 - [currval was stale after COPY into a temporary table](bugs/currval_misses_temporary_copy.md)
 - [A cursor followed a later value of waterline.read_lsn](bugs/cursor_follows_changed_read_lsn.md)
 - [nextval descended after a cursor's second lock](bugs/cursor_lock_keeps_sequence_range.md)
+- [cursor_retry_ends_session](bugs/cursor_retry_ends_session.md)
 - [A node that was cut off answered from its old catalog](bugs/cut_off_node_uses_old_catalog.md)
 - [cut_off_sender_stalls_consumer](bugs/cut_off_sender_stalls_consumer.md)
 - [A cutover cannot refresh a view under row security](bugs/cutover_fails_under_row_security.md)
@@ -421,6 +422,7 @@
 - [hand_over_fails_waiting_insert](bugs/hand_over_fails_waiting_insert.md)
 - [hand_over_repeats_waiter](bugs/hand_over_repeats_waiter.md)
 - [handed_over_node_is_no_successor](bugs/handed_over_node_is_no_successor.md)
+- [handler_fails_committed_call](bugs/handler_fails_committed_call.md)
 - [A short read of a resident table failed in an outage of the object store](bugs/hot_range_read_in_outage.md)
 - [Writers of two nodes that queue for one row starve a third node's DDL](bugs/hot_row_on_two_nodes_starves_ddl.md)
 - [A hot row's queue stalled after an eviction](bugs/hot_row_stalls_after_eviction.md)

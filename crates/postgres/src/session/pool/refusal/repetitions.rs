@@ -90,9 +90,9 @@ unsafe fn accept_repetition(text: &Bytes, list: pg_sys::ParamListInfo, nesting_l
 }
 
 /// Returns whether a COMMIT or ROLLBACK in a procedure or a DO block has started the current transaction. Any other has the start
-/// time of its first message.
+/// time of its first message. The subtransaction of an EXCEPTION clause counts as a transaction block.
 unsafe fn is_procedure_transaction() -> bool {
-    !pg_sys::IsTransactionBlock()
+    (pg_sys::IsSubTransaction() || !pg_sys::IsTransactionBlock())
         && pg_sys::GetCurrentTransactionStartTimestamp() > pg_sys::GetCurrentStatementStartTimestamp()
 }
 
