@@ -32,3 +32,16 @@ The checker of the promises that is kept outside this repository needs three, or
 With these, seeds 73019, 94117, 94118 and 94119 passed on ca48bc25: 404,000 operations under 156 faults, one run after an upgrade from 39505730 under load. Seed 73019 ran for 120 s
 instead of 240, with a timeout of 40 s on bulk statements, so that no bulk UPDATE of it committed; two other runs had no such timeout. It also did not search the current files inside
 packs for purged values, which the other three did.
+
+On 8722d291, seed 73019 passed at its full duration (460,550 operations), with its later scenarios repeated without proxies, because starved proxies had fenced nodes.
+A model that had not written the code added checks of TI1 to TI7, TI10, TI11, MI1 to MI3, LI1 to LI5, most of SE, and 13 time limits, several only in part. They detected all 51 planted violations.
+
+On aa948e00, at a load average of 95 to 255, no run lost data or answered wrongly:
+
+| Seed | Checks | Operations, faults | Result |
+|---|---|---|---|
+| 917353 | The added ones, without proxies | 33,328, 48 | Passed. Some time limits held only within the checker's tolerance: a metadata service took over in a median of 2.48 s (promised: 1.8 s), and a kill was detected in 0.16 s (0.1 s) |
+| 385919 | Default timeouts and a standby, without proxies | 24,885, 21 | Passed |
+| 640271 | Eight scenarios, partly with proxies | 127,792, 54 | **Failed**, and was not rerun: [one 40001 after a restart](../bugs/table_lock_aborts_restarted_node.md), and four violations of the timeout of 150 s by contended bulk statements and a slot's creation that waited for one, while the proxies were starved |
+
+These runs omit restores, five log nodes, and partitions with proxies that were not starved.
