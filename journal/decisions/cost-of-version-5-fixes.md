@@ -111,36 +111,75 @@ These costs are not excluded:
 
 The interactive form's 1.32 at the p99 limit is no evidence of a gain: the runs of 39505730 alone differ by a factor of 2.1.
 
-## The three comparisons together
+## Up to aa948e00
 
-The first three columns of figures are the ratios of the medians. Above 1 is faster, except for the reports.
+Release installs of 39505730 and aa948e00, 221 commits later, were compared by the same method, again on a virtual machine of 32 AMD EPYC
+cores, but aa948e00 ran first in each pair. A planned fourth pair was skipped by a time limit that was set in advance. In every run the
+invariants held, and every report was offloaded and matched DuckDB. The table has all runs, in order.
 
-| Form, clients | 1e29d996 | 9333af12 | ca48bc25 | Pairs in which the later commit was slower |
-|---|---|---|---|---|
-| Function, 1 | 0.99 | 0.80 | 0.94 | 6 of 9 |
-| Function, 128 | 0.92 | 1.12 | 0.79 | 4 of 9 |
-| Function, 512 | 0.88 | 0.96 | 0.82 | 7 of 9 |
-| Function, p99 limit | not measured | 0.84 | 0.82 | 4 of 6 |
-| Interactive, 1 | 1.09 | 1.04 | 0.88 | 5 of 9 |
-| Interactive, 128 | 1.00 | 1.01 | 0.85 | 6 of 9 |
-| Interactive, 512 | 1.10 | 1.01 | 1.07 | 2 of 9 |
-| Interactive, p99 limit | not measured | 1.01 | 1.32 | 3 of 6 |
-| Read, 1 | 1.06 | 1.02 | 1.02 | 4 of 9 |
-| Read, 128 | 1.06 | 1.01 | 1.00 | 4 of 9 |
-| Read, 512 | 0.95 | 0.96 | 0.86 | 5 of 9 |
-| Five reports, total ms | 1.05 | 0.93 | 1.08 | 5 of 9 |
+| Form, clients | 39505730 | aa948e00 | Ratio |
+|---|---|---|---|
+| Function, 1 | 596, 338, 369 | 614, 318, 401 | 1.09 |
+| Function, 128 | 42,602, 32,236, 35,904 | 32,811, 13,687, 32,654 | 0.91 |
+| Function, 512 | 63,632, 53,728, 58,364 | 56,306, 24,331, 55,898 | 0.96 |
+| Function, p99 limit | 54,396, 37,680, 41,045 | 48,030, 17,017, 39,065 | 0.95 |
+| Interactive, 1 | 400, 303, 232 | 310, 278, 265 | 0.92 |
+| Interactive, 128 | 19,745, 14,962, 15,886 | 18,019, 8,149, 15,722 | 0.99 |
+| Interactive, 512 | 25,362, 19,699, 21,485 | 23,646, 13,552, 24,496 | 1.10 |
+| Interactive, p99 limit | 21,647, 10,821, 14,973 | 16,664, 5,394, 13,630 | 0.91 |
+| Read, 1 | 3,021, 2,312, 2,218 | 3,065, 2,138, 2,156 | 0.93 |
+| Read, 128 | 174,584, 149,074, 96,055 | 144,096, 107,789, 120,611 | 0.81 |
+| Read, 512 | 459,192, 401,984, 354,023 | 416,516, 292,138, 379,050 | 0.94 |
+| Five reports, total ms | 96, 112, 118 | 96, 129, 118 | 1.05 |
+| Five reports in DuckDB on local files, total ms | 192, 215, 217 | 173, 252, 237 | 1.10 |
+| Time that the CPUs waited for the host, s | 3, 96, 51 | 23, 530, 52 | 1.02 |
 
-They suggest that the fixes cost the function form about 4 to 8% of its highest rate. With 512 clients its median was lower in all three
-comparisons. The median ratio of the nine pairs is 0.92, and that of the five pairs in which neither run waited over 40 s for the host is
-0.96 (0.86 to 1.00). Its rate at the p99 limit, which is the goal's measure, may have lost more: it was 16 and 18% lower, or about one step
-of the search.
+No cost and no gain is established: the ranges overlap in every row. The host disturbed the second and third pairs. The second run of
+aa948e00 waited 530 s, the longest wait in any comparison, and was slower than its pair's other run in every rate, by up to 58%. In the first
+pair aa948e00 waited 23 s against 3 s, and was slower in 9 of the 11 rates, by 7 to 23%. In the third pair the waits were equal, and it was
+slower in 6 rates, by 1 to 9%, and faster in 5, by 7 to 26%.
 
-Neither cost is established. The later commit always ran second, and it waited longer for the host in seven of the nine pairs, including six
-of the seven in which it was slower. The interactive form with 512 clients was faster in seven of the same nine pairs.
+These costs are not excluded:
 
-The medians of the function form with one client and of reads with 512 clients were also lower all three times, but the pairs are split. No
-other row shows a consistent cost. The interactive form with one client was slower only in the last comparison, so a cost there would come
-from the 68 commits after 9333af12.
+- The function form was slower in all three pairs: by 12, 55 and 4% with 512 clients, by 23, 58 and 9% with 128, and by 12, 55 and 5% at the
+  p99 limit. In each pair both commits met that limit at the same step of the search, so the last row follows from the closed-loop rate.
+- The interactive form was slower in all three pairs with 128 clients, by 9, 46 and 1%, and at the p99 limit, by 23, 50 and 9%.
+- The median of reads is 19% lower with 128 clients and 6% lower with 512. The third pair gave 1.26 and 1.07.
+
+The reports took 5% longer, and DuckDB on local files took 10% longer in the same runs.
+
+## The four comparisons together
+
+The first four columns of figures are the ratios of the medians. Above 1 is faster, except for the reports.
+
+| Form, clients | 1e29d996 | 9333af12 | ca48bc25 | aa948e00 | Pairs in which the later commit was slower |
+|---|---|---|---|---|---|
+| Function, 1 | 0.99 | 0.80 | 0.94 | 1.09 | 7 of 12 |
+| Function, 128 | 0.92 | 1.12 | 0.79 | 0.91 | 7 of 12 |
+| Function, 512 | 0.88 | 0.96 | 0.82 | 0.96 | 10 of 12 |
+| Function, p99 limit | not measured | 0.84 | 0.82 | 0.95 | 7 of 9 |
+| Interactive, 1 | 1.09 | 1.04 | 0.88 | 0.92 | 7 of 12 |
+| Interactive, 128 | 1.00 | 1.01 | 0.85 | 0.99 | 9 of 12 |
+| Interactive, 512 | 1.10 | 1.01 | 1.07 | 1.10 | 4 of 12 |
+| Interactive, p99 limit | not measured | 1.01 | 1.32 | 0.91 | 6 of 9 |
+| Read, 1 | 1.06 | 1.02 | 1.02 | 0.93 | 6 of 12 |
+| Read, 128 | 1.06 | 1.01 | 1.00 | 0.81 | 6 of 12 |
+| Read, 512 | 0.95 | 0.96 | 0.86 | 0.94 | 7 of 12 |
+| Five reports, total ms | 1.05 | 0.93 | 1.08 | 1.05 | 6 of 12 |
+
+They suggest that the fixes cost the function form about 4 to 9% of its highest rate. With 512 clients its median was lower in all four
+comparisons. The median ratio of the twelve pairs is 0.91, that of the six pairs in which neither run waited over 40 s for the host is
+0.94 (0.86 to 1.00), and the last pair, with equal waits, gave 0.96. Its rate at the p99 limit, which is the goal's measure, was 16, 18 and
+5% lower, and the median ratio of those nine pairs is 0.88.
+
+The order of the runs does not explain this: the later commit ran second in the first three comparisons and first in the fourth. The cost is
+still not established, because the later commit waited longer for the host in ten of the twelve pairs, including nine of the ten in which
+it was slower with 512 clients. The runs do not show whether that is chance or an effect of the later commits. The interactive form with
+512 clients was faster in eight of the same twelve pairs.
+
+The median of reads with 512 clients was also lower all four times, but the pairs are split. The interactive form with 128 clients was slower
+in nine pairs, with a median ratio of 0.96. With one client its median was 12 and 8% lower in the last two comparisons only, so a cost there
+would come from the commits after 9333af12. No other row shows a consistent cost.
 
 To resolve a difference of 5%, repeat the function form with more and longer runs, in random order, on a host without other tenants, and with
 smaller steps in the search. None of the comparisons measures DDL, loads or migrations.
