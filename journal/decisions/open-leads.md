@@ -45,3 +45,5 @@ On aa948e00, at a load average of 95 to 255, no run lost data or answered wrongl
 | 640271 | Eight scenarios, partly with proxies | 127,792, 54 | **Failed**, and was not rerun: [one 40001 after a restart](../bugs/table_lock_aborts_restarted_node.md), and four violations of the timeout of 150 s by contended bulk statements and a slot's creation that waited for one, while the proxies were starved |
 
 These runs omit restores, five log nodes, and partitions with proxies that were not starved.
+
+On c2728cfa, after one more fix, seed 771203 passed with the default timeouts and a standby, without proxies or bulk statements: 42,181 operations under 31 faults.
