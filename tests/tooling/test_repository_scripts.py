@@ -2,7 +2,7 @@
 
 import pytest
 
-from xtask.known_issues import END_MARKER, START_MARKER, render_list, replace_list
+from xtask.known_issues import END_MARKER, START_MARKER, render_full_list, render_readme_list, replace_list
 from xtask.layers import list_errors
 from xtask.release_notes import merge_changelog, write_journal_index
 
@@ -38,8 +38,15 @@ def test_unused_exception_is_an_error(tmp_path):
 def test_known_issue_is_listed_once_in_its_category(tmp_path):
     source = 'REASON = "hang: It waits."\nA = pytest.mark.xfail(reason=REASON)\nB = pytest.mark.xfail(reason=REASON)'
     write_files(tmp_path, {"tests/log/test_stall.py": source})
-    expected = "### Hangs\n\n- [`stall`](tests/log/test_stall.py): It waits.\n\n### Other\n\nNo test shows one.\n"
-    assert render_list(tmp_path).endswith(expected)
+    expected = "## Hangs\n\n- [`stall`](../tests/log/test_stall.py): It waits.\n\n## Other\n\nNo test shows one.\n"
+    assert render_full_list(tmp_path).endswith(expected)
+
+
+def test_readme_lists_only_lost_data_leaks_and_wrong_answers(tmp_path):
+    write_files(tmp_path, {"tests/test_stall.py": 'pytest.mark.xfail(reason="hang: It waits.")'})
+    assert "No test shows one" in render_readme_list(tmp_path)
+    write_files(tmp_path, {"tests/test_leak.py": 'pytest.mark.xfail(reason="security: It leaks.")'})
+    assert render_readme_list(tmp_path) == "\n- Security, [`leak`](tests/test_leak.py): It leaks.\n"
 
 
 def test_generated_list_replaces_only_the_previous_one():
@@ -51,7 +58,7 @@ def test_generated_list_replaces_only_the_previous_one():
 def test_mark_without_category_is_an_error(tmp_path, arguments):
     write_files(tmp_path, {"tests/test_stall.py": f"pytest.mark.xfail({arguments})"})
     with pytest.raises(ValueError, match=r"test_stall\.py:1: the xfail reason"):
-        render_list(tmp_path)
+        render_full_list(tmp_path)
 
 
 def test_release_merges_changelog_fragments(tmp_path):
