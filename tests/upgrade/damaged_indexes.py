@@ -13,7 +13,7 @@ from harness import Cluster
 from harness.fail_points import DIRECTORY_VARIABLE, FailPoints
 from indexes.regressions.test_superseded_build_cleanup_races import SCHEMA, cancel_build_and_pause
 from upgrade.archive import pack_cluster
-from upgrade.releases import CURRENT_RELEASE, SIMULATION_VARIABLE
+from upgrade.releases import SIMULATION_VARIABLE, VERSION_4_RELEASE
 
 ARCHIVE_SUFFIX = "-damaged-indexes"
 
@@ -36,7 +36,7 @@ if __name__ == "__main__":
         # Under root, PostgreSQL runs as another user.
         Path(name).chmod(0o711)
         Path(fail_point_directory).chmod(0o777)
-        os.environ.update({DIRECTORY_VARIABLE: fail_point_directory, SIMULATION_VARIABLE: CURRENT_RELEASE})
+        os.environ.update({DIRECTORY_VARIABLE: fail_point_directory, SIMULATION_VARIABLE: VERSION_4_RELEASE})
         with Cluster.create(Path(name), log_nodes=1, page_servers=1, computes=2) as damaged_cluster:
             write_history(damaged_cluster, FailPoints(Path(fail_point_directory)))
         pack_cluster(damaged_cluster, 4, ARCHIVE_SUFFIX)

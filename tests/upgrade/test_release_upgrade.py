@@ -1,4 +1,4 @@
-"""A real build of release 39505730 is upgraded node by node under load, rolled back, upgraded again and finalized.
+"""A real build of release b3081022 is upgraded node by node under load, rolled back, upgraded again and finalized.
 
 `WATERLINE_OLD_BINARY` names the `waterline` of that release. The checks use only what the clients sent and received.
 """
@@ -255,11 +255,11 @@ def test_upgrade_rollback_and_finalization_lose_nothing(start_cluster, monkeypat
                 replace_binary(cluster, name, binary, is_killed=order == "shuffled_and_killed")
                 workload.wait_for_progress()
                 if binary == WATERLINE_BINARY and name == names[-2]:
-                    with pytest.raises(CommandError, match=f"{names[-1]} supports version 4"):
+                    with pytest.raises(CommandError, match=f"{names[-1]} supports versions 4 to 5"):
                         cluster.run_command("upgrade finalize")
-            assert cluster.run_command("upgrade status").startswith("The cluster has version 4.")
+            assert cluster.run_command("upgrade status").startswith("The cluster has version 5.")
             cluster.run_command("verify")
-        assert "from 4 to 5" in cluster.run_command("upgrade finalize")
+        assert "from 5 to 6" in cluster.run_command("upgrade finalize")
         workload.wait_for_progress()
         replace_binary(cluster, "compute-0", WATERLINE_BINARY, is_killed=False)
         workload.wait_for_progress()

@@ -20,8 +20,8 @@ from upgrade.releases import (
     run_release,
 )
 
-TOO_OLD_MESSAGE = "too old: it supports protocol version 4, and the cluster has version 5"
-TOO_NEW_MESSAGE = "the cluster has version 4, and this build supports versions 5 to 6"
+TOO_OLD_MESSAGE = "too old: it supports protocol versions 4 to 5, and the cluster has version 6"
+TOO_NEW_MESSAGE = "the cluster has version 5, and this build supports versions 6 to 7"
 # The first frame that `waterline pin list` of cd63ffc sent.
 FORMAT_3_HELLO = b"+\x00\x00\x00WTRL\x03\nLogRequest\x190123456789abcdef-secret-1\x00"
 # `Err`, and the index of `ErrorKind::Unsupported` in every format.
@@ -30,7 +30,7 @@ UNSUPPORTED_ERROR_PREFIX = b"\x01\x14"
 
 @pytest.fixture(autouse=True)
 def select_current_release(monkeypatch: pytest.MonkeyPatch) -> None:
-    """New clusters get version 4, so that the tests pass the gates of version 5."""
+    """New clusters get version 5, so that the tests pass the gates of version 6."""
     monkeypatch.setenv(SIMULATION_VARIABLE, CURRENT_RELEASE)
 
 
@@ -61,14 +61,14 @@ def test_upgrade_rollback_and_finalization_under_load_break_no_promise(start_clu
                 replace_build(cluster, name, release)
                 recorder.wait_for_full_service()
                 print(f"{name}: longest pause in commits {measure_longest_pause(recorder.history, start_time):.2f} s")
-            assert read_manifest_version(cluster) == 4
-        assert "from 4 to 5" in cluster.run_command("upgrade finalize")
+            assert read_manifest_version(cluster) == 5
+        assert "from 5 to 6" in cluster.run_command("upgrade finalize")
         start_time = time.monotonic()
         rotation.rotate_credential(cluster, "cluster_secret")
         rotation.rotate_credential(cluster, "analytics_token")
         rotation.rotate_certificate(cluster)
         print(f"rotation: longest pause in commits {measure_longest_pause(recorder.history, start_time):.2f} s")
-    assert read_manifest_version(cluster) == 5
+    assert read_manifest_version(cluster) == 6
     cluster.run_command("verify")
 
 
@@ -78,14 +78,16 @@ def test_finalization_requires_every_node(cluster):
     run_release(cluster, CURRENT_RELEASE, "local restart", "compactor-0")
     cluster.kill_node("query-0")
     rows = [line.split(maxsplit=1) for line in cluster.run_command("upgrade status").splitlines()]
-    for row in (["log-0", "versions 4 to 5"], ["compactor-0", "version 4"], ["query-0", "unknown"]):
+    for row in (["log-0", "versions 4 to 6"], ["compactor-0", "versions 4 to 5"], ["query-0", "unknown"]):
         assert row in rows
-    with pytest.raises(CommandError, match=r"from 4 to 5: query-0 does not report .*compactor-0 supports version 4"):
+    with pytest.raises(
+        CommandError, match=r"from 5 to 6: query-0 does not report .*compactor-0 supports versions 4 to 5"
+    ):
         run_release(cluster, NEXT_RELEASE, "upgrade finalize")
-    assert "already has version 4" in cluster.run_command("upgrade finalize")
+    assert "already has version 5" in cluster.run_command("upgrade finalize")
     run_release(cluster, NEXT_RELEASE, "local restart", "compactor-0", "query-0")
-    assert "from 4 to 5" in run_release(cluster, NEXT_RELEASE, "upgrade finalize")
-    assert "already has version 5" in run_release(cluster, NEXT_RELEASE, "upgrade finalize")
+    assert "from 5 to 6" in run_release(cluster, NEXT_RELEASE, "upgrade finalize")
+    assert "already has version 6" in run_release(cluster, NEXT_RELEASE, "upgrade finalize")
 
 
 @pytest.mark.parametrize("omitted_name", ["log-2", "pageserver-0", "compute-1", "transcoder-0", "metadata-0"])
@@ -116,7 +118,7 @@ def test_nodes_rolled_back_during_finalization_lose_nothing(cluster, monkeypatch
         for name in names:
             text = text.replace(*(source.get_node_config(name)["admin_address"] for source in (cluster, upgraded)))
         stale.replace_config(text)
-        assert "from 4 to 5" in stale.run_command("upgrade finalize")
+        assert "from 5 to 6" in stale.run_command("upgrade finalize")
     wait_until(lambda: cluster.get_leader() is None, "the exit of the log nodes that are too old")
     cluster.restart_node(*names)
     cluster.query("INSERT INTO orders VALUES (1)")
@@ -128,11 +130,11 @@ def test_nodes_rolled_back_during_finalization_lose_nothing(cluster, monkeypatch
 def test_node_that_is_too_old_reports_both_versions(start_cluster, monkeypatch):
     monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
     cluster = start_cluster()
-    assert cluster.run_command("upgrade status").startswith("The cluster has version 5.")
+    assert cluster.run_command("upgrade status").startswith("The cluster has version 6.")
     cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
     with pytest.raises(CommandError, match=TOO_OLD_MESSAGE):
         run_release(cluster, CURRENT_RELEASE, "pin list")
-    with pytest.raises(CommandError, match="has format version 5; this build reads 1 to 4"):
+    with pytest.raises(CommandError, match="has format version 6; this build reads 1 to 5"):
         run_release(cluster, CURRENT_RELEASE, "local restart", "log-2")
     cluster.delete_node_data("log-2")
     names = ["log-2", "compute-1", "pageserver-0", "transcoder-0", "metadata-0", "compactor-0", "query-0"]
@@ -145,7 +147,9 @@ def test_node_that_is_too_old_reports_both_versions(start_cluster, monkeypatch):
 
 
 def test_node_that_is_too_new_reports_both_versions(cluster):
-    with pytest.raises(CommandError, match="too new: it supports protocol versions 5 to 6, and the node version 4"):
+    with pytest.raises(
+        CommandError, match="too new: it supports protocol versions 6 to 7, and the node versions 4 to 5"
+    ):
         run_release(cluster, RELEASE_AFTER_NEXT, "pin list")
     cluster.stop()
     with pytest.raises(CommandError, match=TOO_NEW_MESSAGE):
@@ -166,7 +170,7 @@ def test_build_of_format_3_gets_an_error_that_it_can_decode(cluster):
     with socket.create_connection((host, int(port))) as connection, connection.makefile("rb") as stream:
         connection.sendall(FORMAT_3_HELLO)
         payload = stream.read()[4:]
-    message = b"the caller's build is too old: it supports protocol version 3, and the node version 4"
+    message = b"the caller's build is too old: it supports protocol version 3, and the node versions 4 to 5"
     assert payload == UNSUPPORTED_ERROR_PREFIX + bytes([len(message)]) + message
 
 
@@ -177,11 +181,11 @@ def test_restore_keeps_the_cluster_version(start_cluster, monkeypatch):
     for name in set(cluster.get_node_names()) - {"object-store"}:
         cluster.kill_node(name)
         cluster.delete_node_data(name)
-    with pytest.raises(CommandError, match="has format version 5; this build reads 1 to 4"):
+    with pytest.raises(CommandError, match="has format version 6; this build reads 1 to 5"):
         run_release(cluster, CURRENT_RELEASE, "restore")
     cluster.run_command("restore")
     cluster.start()
-    assert cluster.run_command("upgrade status").startswith("The cluster has version 5.")
+    assert cluster.run_command("upgrade status").startswith("The cluster has version 6.")
 
 
 def test_every_log_node_has_the_timestamp_of_the_last_commit(cluster):

@@ -112,7 +112,7 @@ def check_pin(cluster: Cluster, expected_rows: list[Row], format_version: int) -
             assert connection.execute("SELECT max(amount) FROM fees").fetchall() == [(100,)]
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5])
 def test_old_cluster_opens_whole_and_accepts_writes(old_cluster: Cluster, stock, format_version: int) -> None:
     for script in BEFORE_PIN:
         stock.execute(script)
@@ -141,7 +141,7 @@ def test_old_cluster_opens_whole_and_accepts_writes(old_cluster: Cluster, stock,
     check_pin(old_cluster, pinned_rows, format_version)
 
 
-@pytest.mark.parametrize("format_version", [2, 3, 4])
+@pytest.mark.parametrize("format_version", [2, 3, 4, 5])
 def test_old_backup_starts_and_can_be_copied(archive_directory: Path, stock) -> None:
     for script in BEFORE_PIN:
         stock.execute(script)

@@ -145,7 +145,7 @@ async fn an_open_connection_ends_when_the_cluster_version_passes_its_own() {
     transport.set_cluster_version(ClusterVersion(99));
     assert_eq!(peer.call(&Discard).await.unwrap_err().kind, ErrorKind::Unavailable);
     let error = peer.call(&Discard).await.unwrap_err();
-    assert!(error.message.ends_with("protocol versions 4 to 5, and the cluster has version 99"), "{error}");
+    assert!(error.message.ends_with("protocol versions 4 to 6, and the cluster has version 99"), "{error}");
 }
 
 #[tokio::test]

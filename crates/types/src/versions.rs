@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Result, error};
 
-const BUILD_VERSIONS: VersionRange = VersionRange { min: 4, max: 5 };
+const BUILD_VERSIONS: VersionRange = VersionRange { min: 4, max: 6 };
 /// In a development build, `MIN-MAX` in this variable replaces [`BUILD_VERSIONS`], so that tests can run a later release.
 const SIMULATION_VARIABLE: &str = "WATERLINE_SIMULATED_VERSIONS";
 
@@ -24,6 +24,8 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// Earlier formats store no cluster version. They reach this one by a restart of all nodes.
     pub const FIRST: Self = Self(4);
+    /// The first version that b3081022 does not support.
+    pub const V6: Self = Self(6);
 
     /// Fails with `Unsupported` unless the cluster may use `feature`, which format `required_version` introduced.
     pub fn require_version(self, required_version: u32, feature: &str) -> Result<()> {

@@ -6,7 +6,7 @@ import pytest
 
 from feed.regressions.test_slot_snapshot_sees_current_catalog import create_held_slot, dump_database
 from harness import Cluster
-from upgrade.releases import REQUIRES_OLD_BINARY, start_unfinalized_cluster
+from upgrade.releases import REQUIRES_VERSION_4_BINARY, start_unfinalized_cluster
 
 # DDL skips a paused node after about 4 s.
 STATEMENT_TIMEOUT = "60s"
@@ -31,7 +31,9 @@ def test_index_is_built_while_creator_is_paused(cluster: Cluster, snapshot_actio
 
 
 @pytest.mark.parametrize(
-    "old_node_names", [[], pytest.param(["compute-1"], marks=REQUIRES_OLD_BINARY)], ids=["new_builder", "old_builder"]
+    "old_node_names",
+    [[], pytest.param(["compute-1"], marks=REQUIRES_VERSION_4_BINARY)],
+    ids=["new_builder", "old_builder"],
 )
 def test_index_is_built_before_finalization(start_cluster, old_node_names: list[str]) -> None:
     cluster = start_unfinalized_cluster(start_cluster, old_node_names, log_nodes=1, computes=2)

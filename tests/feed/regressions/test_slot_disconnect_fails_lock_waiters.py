@@ -8,9 +8,9 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.oracle import run_statement
-from upgrade.releases import REQUIRES_OLD_BINARY, start_unfinalized_cluster
+from upgrade.releases import REQUIRES_VERSION_4_BINARY, start_unfinalized_cluster
 
-pytestmark = REQUIRES_OLD_BINARY
+pytestmark = REQUIRES_VERSION_4_BINARY
 ROUND_COUNT = 40
 READER_COUNT = 4
 CREATE_SLOT = "CREATE_REPLICATION_SLOT first_copy_{} TEMPORARY LOGICAL pgoutput (SNAPSHOT '{}')"

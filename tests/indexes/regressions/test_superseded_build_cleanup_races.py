@@ -10,11 +10,11 @@ from harness import Cluster, wait_until
 from harness.fail_points import FailPoints
 from harness.oracle import Outcome, run_statement
 from upgrade.releases import (
-    CURRENT_RELEASE,
     NEXT_RELEASE,
-    OLD_BINARY,
-    REQUIRES_OLD_BINARY,
+    REQUIRES_VERSION_4_BINARY,
     SIMULATION_VARIABLE,
+    VERSION_4_BINARY,
+    VERSION_4_RELEASE,
     start_unfinalized_cluster,
 )
 
@@ -88,7 +88,7 @@ def check_index_after_purge(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize(
-    ("release", "commits_before_pause"), [(CURRENT_RELEASE, False), (NEXT_RELEASE, False), (NEXT_RELEASE, True)]
+    ("release", "commits_before_pause"), [(VERSION_4_RELEASE, False), (NEXT_RELEASE, False), (NEXT_RELEASE, True)]
 )
 def test_pause_during_cleanup_keeps_index(
     monkeypatch: pytest.MonkeyPatch,
@@ -108,7 +108,7 @@ def test_cleanup_fails_precondition_of_completion(
     monkeypatch: pytest.MonkeyPatch, fail_points: FailPoints, start_cluster: Callable[..., Cluster]
 ) -> None:
     """A log leader of the previous release checks that precondition, and not whether the job has ended."""
-    monkeypatch.setenv(SIMULATION_VARIABLE, CURRENT_RELEASE)
+    monkeypatch.setenv(SIMULATION_VARIABLE, VERSION_4_RELEASE)
     cluster = start_cluster(log_nodes=1, computes=2)
     cluster.query(SCHEMA)
     outcome = commit_cleanup_before_completion(cluster, fail_points)
@@ -116,7 +116,7 @@ def test_cleanup_fails_precondition_of_completion(
     check_index_after_purge(cluster)
 
 
-@REQUIRES_OLD_BINARY
+@REQUIRES_VERSION_4_BINARY
 @pytest.mark.parametrize(
     ("first_commit", "old_compute_names"), [("cleanup", []), ("completion", []), ("completion", ["compute-1"])]
 )
@@ -131,5 +131,5 @@ def test_old_leader_accepts_only_one_commit(
     else:
         cancel_build_and_pause(cluster, fail_points, commits_before_pause=False)
     # Its purge drops each index that a cleanup has marked.
-    cluster.binary = OLD_BINARY
+    cluster.binary = VERSION_4_BINARY
     check_index_after_purge(cluster)

@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness import Cluster
-from upgrade.releases import CURRENT_RELEASE, NEXT_RELEASE, SIMULATION_VARIABLE
+from upgrade.releases import NEXT_RELEASE, SIMULATION_VARIABLE, VERSION_4_RELEASE
 
 SCHEMA = """
 CREATE TABLE orders (id int PRIMARY KEY, customer_id int);
@@ -46,7 +46,7 @@ def test_plain_index_control(shared_cluster: Cluster) -> None:
 
 
 def test_index_of_version_4_is_checked_after_upgrade(monkeypatch: pytest.MonkeyPatch, start_cluster) -> None:
-    monkeypatch.setenv(SIMULATION_VARIABLE, CURRENT_RELEASE)
+    monkeypatch.setenv(SIMULATION_VARIABLE, VERSION_4_RELEASE)
     cluster = start_cluster(computes=1, log_nodes=1, page_servers=1)
     cluster.query(SCHEMA)
     cluster.query(CREATE_CONCURRENTLY)
