@@ -7,20 +7,25 @@
 //! - the text of a `numeric` or the label of an enum;
 //! - the bytes that PostgreSQL holds in memory, without a length header.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use waterline_types::{Lsn, TableId};
 
-/// A change of the request or of the row encoding needs another name.
+/// A change of the row encoding needs another name. So does one of the request, except for a new last field that a server may ignore.
 pub const RUN_ACTION: &str = "run-offloaded-statement";
 /// Succeeds if the query server reaches the log, the object store and a page server of every shard.
 pub const PROBE_ACTION: &str = "probe";
 /// In the SQL of a request, the tables of this schema are named by their ids.
 pub const TABLE_ID_SCHEMA: &str = "storage";
 
+/// Starts the message of a statement that has reached its `max_wait`.
+pub const NOT_ADMITTED_MESSAGE: &str = "the statement was not admitted";
+
 const NULL_LENGTH: u32 = u32::MAX;
 
 /// PostgreSQL has checked the privileges, and `sql` includes the conditions of row security.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OffloadRequest {
     pub sql: String,
     pub lsn: Lsn,
@@ -30,6 +35,29 @@ pub struct OffloadRequest {
     pub tables: Vec<PlannedTable>,
     /// The base type of each result column.
     pub result_type_oids: Vec<u32>,
+    /// Nodes of format 5 neither send nor read it. They use the default.
+    pub queueing: Option<Queueing>,
+}
+
+impl OffloadRequest {
+    pub fn decode(body: &[u8]) -> postcard::Result<Self> {
+        // A zero byte encodes `None`, and trailing bytes are ignored.
+        postcard::from_bytes(&[body, &[0]].concat())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Queueing {
+    /// The query server divides its capacity among the roles.
+    pub role_oid: u32,
+    /// Limits the sum of the statement's waits for admission.
+    pub max_wait: Duration,
+}
+
+impl Default for Queueing {
+    fn default() -> Self {
+        Self { role_oid: 0, max_wait: Duration::from_secs(10) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,8 +72,12 @@ pub enum OffloadReply {
     Finished {
         node_name: String,
     },
-    /// Every query server is down, so the caller must run the statement itself.
+    /// The cluster has no query server.
+    NotConfigured,
+    /// Every query server is down or, after `Rows`, the one that ran the statement. The caller must discard those rows.
     Unavailable,
+    /// The statement has waited for its `max_wait`, or for the default on a server of format 5.
+    NotAdmitted,
     /// The caller must discard the rows so far, and run the statement itself. The message may contain values of any row.
     Failed(String),
 }

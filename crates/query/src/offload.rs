@@ -24,8 +24,6 @@ use crate::status::{convert_to_status, wrap_error};
 /// A server that cannot reach the log, the object store or the page servers reports that, so that the statement runs elsewhere.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Other statements, or clients that leave their results unread, can hold a queue for any time.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// From 1970-01-01 to 2000-01-01, where PostgreSQL's dates and timestamps start.
 const EPOCH_DAYS: i32 = 10_957;
 const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
@@ -34,11 +32,12 @@ pub async fn run_statement(
     engine: &Arc<Engine>,
     body: &[u8],
 ) -> Result<BoxStream<'static, Result<arrow_flight::Result, Status>>, Status> {
-    let mut request: OffloadRequest =
-        postcard::from_bytes(body).map_err(|error| Status::invalid_argument(format!("malformed request: {error}")))?;
+    let mut request = OffloadRequest::decode(body)
+        .map_err(|error| Status::invalid_argument(format!("malformed request: {error}")))?;
     let statement = Statement::from_sql(std::mem::take(&mut request.sql));
     let scope = QueryScope {
         principal: Principal::UNRESTRICTED,
+        role_id: request.queueing.unwrap_or_default().role_oid.into(),
         database: None,
         lsn: None,
         format: ResultFormat::Internal,
@@ -79,16 +78,6 @@ async fn wait_for_outage(engine: &Engine) -> DataFusionError {
             return error;
         }
     }
-}
-
-/// Waits for `admission`. A compute node's statement fails after `ADMISSION_TIMEOUT`, and then runs locally.
-pub async fn wait_for_admission<T>(scope: &QueryScope, admission: impl Future<Output = T>) -> Result<T> {
-    if scope.offload.is_none() {
-        return Ok(admission.await);
-    }
-    tokio::time::timeout(ADMISSION_TIMEOUT, admission)
-        .await
-        .map_err(|_| wrap_error(error!(LimitExceeded, "the statement was not admitted within {ADMISSION_TIMEOUT:?}")))
 }
 
 pub async fn open_catalog(engine: &Engine, request: &Arc<OffloadRequest>) -> Result<Catalog> {

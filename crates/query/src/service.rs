@@ -2,6 +2,7 @@
 //!
 //! `GetFlightInfo` only plans. The position is chosen when `DoGet` runs, so a ticket never yields a stale result.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::pin::Pin;
 use std::sync::Arc;
 
@@ -60,8 +61,8 @@ impl QueryService {
 
     /// Every handler calls this first.
     fn authenticate_request(&self, headers: &MetadataMap) -> Result<QueryScope, Status> {
-        let principal = extract_token(headers)
-            .and_then(|token| Principal::authenticate_token(&self.engine.config, &token))
+        let token = extract_token(headers).unwrap_or_default();
+        let principal = Principal::authenticate_token(&self.engine.config, &token)
             .ok_or_else(|| Status::unauthenticated("the analytics token is missing or wrong"))?;
         let get_header = |name| headers.get(name).map(|value| percent_encoding::percent_decode(value.as_bytes()));
         let parse_lsn = |text: std::borrow::Cow<str>| {
@@ -69,6 +70,7 @@ impl QueryService {
         };
         Ok(QueryScope {
             principal,
+            role_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(token),
             offload: None,
             strategy: match get_header(JOIN_HEADER).map(|name| name.decode_utf8_lossy()).as_deref() {
                 None | Some("hash") => Strategy::InMemory,

@@ -41,8 +41,7 @@ def test_query_server_answers_beside_eight_idle_cursors(start_cluster):
         assert len(cursors[0].fetchall()) == ROW_COUNT - 1
 
 
-def test_query_runs_locally_if_idle_cursors_fill_the_long_queue(start_cluster):
+def test_query_server_answers_if_idle_cursors_fill_the_long_queue(start_cluster):
     with open_idle_cursors(start_cluster, "TABLE orders UNION ALL TABLE orders") as (cluster, connection, _):
         long_report = f"{REPORT} JOIN (SELECT id FROM orders UNION ALL SELECT id FROM orders) AS copies USING (id)"
-        assert connection.execute(long_report).fetchall() == [(4 * ROW_COUNT,)]
-        assert cluster.get_metrics("compute-0")['waterline_client_offloaded_statements_total{outcome="failed"}'] == 1
+        assert fetch_offloaded(cluster, connection, long_report) == [(4 * ROW_COUNT,)]

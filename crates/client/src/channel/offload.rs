@@ -14,7 +14,7 @@ impl Channel {
             (Some(request), abandoned_statement) => {
                 drop(abandoned_statement);
                 self.snapshot_guard.hold(request.lsn);
-                self.client.0.query_servers.start_statement(&request).await?
+                self.client.0.query_servers.start_statement(*request).await?
             }
             (None, Some(statement)) => statement.fetch_reply().await,
             (None, None) => return Err(error!(Internal, "no offloaded statement is running")),
@@ -23,7 +23,8 @@ impl Channel {
         if self.offloaded_statement.is_none() {
             let outcome = match reply {
                 OffloadReply::Failed(_) => "failed",
-                OffloadReply::Unavailable => "unavailable",
+                OffloadReply::Unavailable | OffloadReply::NotConfigured => "unavailable",
+                OffloadReply::NotAdmitted => "not_admitted",
                 _ => "ok",
             };
             metrics::counter!("waterline_client_offloaded_statements_total", "outcome" => outcome).increment(1);

@@ -11,9 +11,10 @@ use std::time::Duration;
 use arrow_flight::Action;
 use arrow_flight::flight_service_client::FlightServiceClient;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status, Streaming};
-use waterline_protocol::offload::{OffloadReply, OffloadRequest, PROBE_ACTION, RUN_ACTION};
+use waterline_protocol::offload::{NOT_ADMITTED_MESSAGE, OffloadReply, OffloadRequest, PROBE_ACTION, RUN_ACTION};
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::{Result, error};
@@ -77,7 +78,13 @@ impl QueryServer {
             tracing::warn!(node = self.name, cause = status.message(), "the query server is unavailable");
             tokio::spawn(probe_until_available(Arc::downgrade(self)));
         }
-        OffloadReply::Failed(format!("{}: {}", self.name, status.message()))
+        if is_down {
+            OffloadReply::Unavailable
+        } else if status.code() == Code::ResourceExhausted && status.message().starts_with(NOT_ADMITTED_MESSAGE) {
+            OffloadReply::NotAdmitted
+        } else {
+            OffloadReply::Failed(format!("{}: {}", self.name, status.message()))
+        }
     }
 }
 
@@ -150,19 +157,26 @@ impl QueryServers {
     }
 
     /// Tries further servers for as long as they turn out to be down.
-    pub async fn start_statement(&self, request: &OffloadRequest) -> Result<OffloadStep> {
-        let action = Action::new(RUN_ACTION, postcard::to_stdvec(request)?);
-        for server in self.list_servers().into_iter().filter(|server| !server.is_down.load(Ordering::Relaxed)) {
+    pub async fn start_statement(&self, mut request: OffloadRequest) -> Result<OffloadStep> {
+        let servers = self.list_servers();
+        if servers.is_empty() {
+            return Ok((OffloadReply::NotConfigured, None));
+        }
+        for server in servers.into_iter().filter(|server| !server.is_down.load(Ordering::Relaxed)) {
+            let (action, start_time) = (Action::new(RUN_ACTION, postcard::to_stdvec(&request)?), Instant::now());
             let _load = server.load.clone();
-            let step = match server.call_action(action.clone()).await {
+            let step = match server.call_action(action).await {
                 Ok(results) => {
                     let statement = OffloadedStatement { server: server.clone(), results: results.into(), _load };
                     Box::new(statement).fetch_reply().await
                 }
                 Err(status) => (server.record_failure(&status), None),
             };
-            if !matches!(step.0, OffloadReply::Failed(_)) || !server.is_down.load(Ordering::Relaxed) {
+            if !matches!(step.0, OffloadReply::Unavailable) {
                 return Ok(step);
+            }
+            if let Some(queueing) = &mut request.queueing {
+                queueing.max_wait = queueing.max_wait.saturating_sub(start_time.elapsed());
             }
         }
         Ok((OffloadReply::Unavailable, None))

@@ -82,6 +82,7 @@ pub fn render_settings(
         ("temp_file_limit", (context.node.disk_budget.as_u64() >> 10).min(i32::MAX as u64).to_string()),
         ("waterline.disk_budget", (context.node.disk_budget.as_u64() >> 20).min(i32::MAX as u64).to_string()),
         ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
+        ("waterline.max_report_wait", context.config.settings.max_staleness_seconds.min(i32::MAX as u64).to_string()),
         ("waterline.max_purge_delay", context.config.settings.max_purge_delay_seconds.min(i32::MAX as u64).to_string()),
     ];
     let libraries = match find_setting(user_lines, "shared_preload_libraries") {

@@ -64,30 +64,30 @@ fn build_termination() -> End {
     ErrorResponse::fatal("57P01", "terminating connection due to administrator command").into()
 }
 
+/// Implements `client_connection_check_interval`: terminates the session once its client has closed `socket`.
+#[allow(unsafe_code)]
+pub fn spawn_connection_check(
+    session: &Arc<Session>,
+    socket: &impl AsFd,
+    interval_ms: u32,
+) -> std::io::Result<AbortOnDropHandle<()>> {
+    let socket = socket.as_fd().try_clone_to_owned()?;
+    let session = session.clone();
+    Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(Duration::from_millis(interval_ms.into())).await;
+            let mut request = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
+            // SAFETY: `request` is one valid `pollfd`.
+            if unsafe { libc::poll(&mut request, 1, 0) } == 1 {
+                return session.send_signal(Signal::Terminate);
+            }
+        }
+    })))
+}
+
 impl Signals {
     pub fn new(session: Arc<Session>) -> Self {
         Self { session, is_terminating: false, has_signaled_backend: false, was_canceled: false }
-    }
-
-    /// Implements `client_connection_check_interval`: terminates the session once its client has closed `socket`.
-    #[allow(unsafe_code)]
-    pub fn spawn_connection_check(
-        &self,
-        socket: &impl AsFd,
-        interval_ms: u32,
-    ) -> std::io::Result<AbortOnDropHandle<()>> {
-        let socket = socket.as_fd().try_clone_to_owned()?;
-        let session = self.session.clone();
-        Ok(AbortOnDropHandle::new(tokio::spawn(async move {
-            loop {
-                tokio::time::sleep(Duration::from_millis(interval_ms.into())).await;
-                let mut request = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
-                // SAFETY: `request` is one valid `pollfd`.
-                if unsafe { libc::poll(&mut request, 1, 0) } == 1 {
-                    return session.send_signal(Signal::Terminate);
-                }
-            }
-        })))
     }
 
     /// Must run between batches.

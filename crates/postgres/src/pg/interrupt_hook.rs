@@ -4,7 +4,7 @@
 //! resets a memory context of its own, and a reset calls the context's callbacks. Each callback runs once and cannot register itself
 //! again. So it creates a child context, whose deletion at the start of the next reset registers it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 
@@ -16,27 +16,39 @@ use crate::pg::local::BackendLocal;
 
 unsafe extern "C-unwind" {
     fn ProcessParallelApplyMessages();
+    static mut ParallelApplyMessagePending: c_int;
 }
 
 type Hook = unsafe fn();
 
-static HOOK: BackendLocal<Cell<Option<Hook>>> = BackendLocal::new(Cell::new(None));
-/// Borrowed while the hook runs, because it may check for interrupts.
-static REENTRY_GUARD: BackendLocal<RefCell<()>> = BackendLocal::new(RefCell::new(()));
+/// Borrowed while a hook runs, because it may check for interrupts.
+static HOOKS: BackendLocal<RefCell<Vec<Hook>>> = BackendLocal::new(RefCell::new(Vec::new()));
 static mut CALLBACK: MemoryContextCallback = MemoryContextCallback { func: None, arg: null_mut(), next: null_mut() };
 
-/// Must run at most once in a process. `hook` may raise an error, and may be called more often than it was requested.
+/// A request calls every installed hook. `hook` may raise an error, and may be called more often than it was requested.
 pub unsafe fn install_hook(hook: Hook) {
+    HOOKS.borrow_mut().push(hook);
+    if HOOKS.borrow().len() > 1 {
+        return;
+    }
     call_guarded!(ProcessParallelApplyMessages());
     let context = (*pg_sys::TopMemoryContext).firstchild;
     assert_eq!(std::ffi::CStr::from_ptr((*context).name), c"ProcessParallelApplyMessages");
-    HOOK.set(Some(hook));
     create_child_context(context);
 }
 
 pub unsafe fn request_call(process: *mut PGPROC) {
     let process_number = process.offset_from((*pg_sys::ProcGlobal).allProcs) as c_int;
     pg_sys::SendProcSignal((*process).pid, pg_sys::ProcSignalReason::PROCSIG_PARALLEL_APPLY_MESSAGE, process_number);
+}
+
+/// May run in a signal handler. Unlike `request_call`, it does not set the latch.
+pub fn request_own_call() {
+    // SAFETY: PostgreSQL's own signal handlers set both flags.
+    unsafe {
+        (&raw mut ParallelApplyMessagePending).write_volatile(1);
+        (&raw mut pg_sys::InterruptPending).write_volatile(1);
+    }
 }
 
 unsafe fn create_child_context(context: MemoryContext) {
@@ -55,10 +67,10 @@ unsafe extern "C-unwind" fn register_hook(context: *mut c_void) {
 #[pg_guard]
 unsafe extern "C-unwind" fn call_hook(context: *mut c_void) {
     create_child_context(context.cast());
-    if let (Some(hook), Ok(_guard)) = (HOOK.get(), REENTRY_GUARD.try_borrow_mut()) {
+    if let Ok(hooks) = HOOKS.try_borrow_mut() {
         // The handler holds off interrupts, but a wait of the hook must be cancelable. An error resets the count.
         pg_sys::InterruptHoldoffCount -= 1;
-        hook();
+        hooks.iter().for_each(|hook| hook());
         pg_sys::InterruptHoldoffCount += 1;
     }
 }

@@ -26,14 +26,7 @@ impl<S: Storage> Transaction<S> {
 
     /// Ends the running statement, if there is one, by replacing it with an empty one.
     pub async fn cancel_offload(&mut self) {
-        let request = OffloadRequest {
-            sql: String::new(),
-            lsn: self.min_snapshot_lsn,
-            database: String::new(),
-            time_zone: String::new(),
-            tables: Vec::new(),
-            result_type_oids: Vec::new(),
-        };
+        let request = OffloadRequest::default();
         // This fails only without the gateway, which then has dropped the statement.
         let _ = self.execute_request(Access::Independent, |_| Request::Offload(Some(Box::new(request)))).await;
     }

@@ -5,6 +5,7 @@ mod cursor_plan;
 mod hints;
 mod notices;
 mod past_position;
+pub mod reports;
 mod result_rows;
 mod reuse;
 mod trigger_fields;
@@ -49,6 +50,7 @@ pub unsafe fn install_hooks() {
     NEXT_END_HOOK.set((&raw mut pg_sys::ExecutorEnd_hook).replace(Some(end_query)));
     NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
     reuse::install_hooks();
+    reports::initialize();
     notices::install_plugin();
 }
 
@@ -272,6 +274,7 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
     // A suspended portal resumes without `start_query`.
     pool::interrupts::check_statement_start(std::ptr::null());
     ddl::locks::advisory::record_query(&*(*query).plannedstmt);
+    let _report_scope = reports::QueryScope::enter(&*(*query).plannedstmt);
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), query, || {
         past_position::run_query(query, || {

@@ -7,11 +7,13 @@
 //! **Invariant.** The custom scan returns either the complete result of a query server, at the position and with the tables
 //! that the local plan would read, or the rows of the local plan. `request::build_request` decides for each execution whether
 //! the former is possible. No error of a query server reaches the client: the local plan then runs, and raises its own.
+//! The exception is a large statement that no query server admits in time, which `fallback` refuses.
 
 mod allowlist;
 mod correlation;
 mod estimate;
 mod expression;
+mod fallback;
 mod keys;
 mod parameters;
 mod projection;
@@ -77,7 +79,7 @@ pub unsafe fn plan_query(query: *mut Query, plan_locally: impl FnOnce() -> *mut 
         && estimate.local_row_count >= min_row_count
     {
         let result = if min_row_count > 0.0 { estimate.check_gain(query, &*(*statement).planTree) } else { Ok(()) };
-        refusal = result.and_then(|()| scan::add_custom_scan(&mut *statement, query)).err();
+        refusal = result.and_then(|()| scan::add_custom_scan(&mut *statement, query, estimate.local_row_count)).err();
     }
     LAST_REFUSAL.replace(refusal.map(|reason| (statement, reason)));
     statement

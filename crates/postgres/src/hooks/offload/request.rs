@@ -104,6 +104,7 @@ pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) ->
         time_zone,
         tables,
         result_type_oids: ffi::iter_pointers(query.remote_columns).map(get_type_oid).collect(),
+        queueing: None,
     })
 }
 
@@ -139,24 +140,19 @@ pub unsafe fn discard_rows(store: *mut pg_sys::Tuplestorestate) {
     PgTryBuilder::new(|| pg_sys::tuplestore_end(store)).finally(|| pg_sys::temp_file_limit = limit).execute();
 }
 
-/// Appends the result of `request` to `store`, by way of `slot`. Returns the name of the query server.
+/// Appends the result of `request` to `store`, by way of `slot`. Returns the first reply other than `Rows`.
 pub unsafe fn fetch_rows(
     request: OffloadRequest,
     slot: *mut TupleTableSlot,
     store: *mut pg_sys::Tuplestorestate,
-) -> Result<String> {
+) -> Result<OffloadReply> {
     let mut decoders: Vec<_> = request.result_type_oids.iter().map(|&oid| ValueDecoder::new(oid.into())).collect();
     let mut statement = RemoteStatement { is_running: true };
     let mut reply = transaction::with(|transaction| block_on(transaction.start_offload(request)));
     loop {
         statement.is_running = matches!(reply, OffloadReply::Rows(_));
-        let mut rows = match &reply {
-            OffloadReply::Rows(rows) => &rows[..],
-            OffloadReply::Finished { node_name } => return Ok(node_name.clone()),
-            OffloadReply::Unavailable => return Err("no query server is available".to_owned()),
-            OffloadReply::Failed(message) if pg_sys::superuser() => return Err(message.replace('\0', "")),
-            OffloadReply::Failed(_) => return Err("the query server failed; a superuser sees its message".to_owned()),
-        };
+        let OffloadReply::Rows(rows) = &reply else { return Ok(reply) };
+        let mut rows = &rows[..];
         let store_rows = || {
             while !rows.is_empty() {
                 for (index, decoder) in decoders.iter_mut().enumerate() {

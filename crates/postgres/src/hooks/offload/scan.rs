@@ -9,7 +9,7 @@ use super::allowlist::copy_text;
 use super::projection::SplitQuery;
 use super::query::ROW_LOCK_REASON;
 use super::request::{self, set_slot_value};
-use super::{Result, parameters};
+use super::{Result, fallback, parameters};
 use crate::access::executor::OFFLOAD_SCAN_NAME;
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
@@ -48,12 +48,18 @@ pub unsafe fn register_methods() {
     pg_sys::RegisterCustomScanMethods(&*PLAN_METHODS);
 }
 
-pub unsafe fn add_custom_scan(statement: &mut pg_sys::PlannedStmt, query: *mut pg_sys::Query) -> Result<()> {
+pub unsafe fn add_custom_scan(
+    statement: &mut pg_sys::PlannedStmt,
+    query: *mut pg_sys::Query,
+    local_row_count: f64,
+) -> Result<()> {
     // The deparser does not visit every subquery that the plan runs.
     if !statement.rowMarks.is_null() {
         return Err(ROW_LOCK_REASON.to_owned());
     }
-    let custom_private = SplitQuery::from_query(query)?.to_list();
+    let row_count_node = pg_sys::makeInteger(local_row_count as c_int);
+    let custom_private = pg_sys::lappend(std::ptr::null_mut(), SplitQuery::from_query(query)?.to_list().cast());
+    let custom_private = pg_sys::lappend(custom_private, row_count_node.cast());
     let child = statement.planTree;
     let mut targetlist = std::ptr::null_mut();
     for target in ffi::iter_pointers::<TargetEntry>((*child).targetlist).filter(|&target| !(*target).resjunk) {
@@ -104,8 +110,18 @@ unsafe extern "C-unwind" fn begin_scan(node: *mut CustomScanState, executor: *mu
 }
 
 impl ScanState {
+    unsafe fn get_private_node<T>(&self, index: usize) -> *mut T {
+        let mut nodes = ffi::iter_pointers((*self.base.ss.ps.plan.cast::<CustomScan>()).custom_private);
+        nodes.nth(index).expect("the list is from `add_custom_scan`")
+    }
+
     unsafe fn get_query(&self) -> SplitQuery {
-        SplitQuery::from_list((*self.base.ss.ps.plan.cast::<CustomScan>()).custom_private)
+        SplitQuery::from_list(self.get_private_node(0))
+    }
+
+    /// Saturates at `c_int::MAX`.
+    unsafe fn get_local_row_count(&self) -> f64 {
+        (*self.get_private_node::<pg_sys::Integer>(1)).ival.into()
     }
 
     /// Returns the name of the query server.
@@ -115,9 +131,8 @@ impl ScanState {
         self.output_states = parameters::prepare_outputs(query.outputs, executor)?;
         let descriptor = pg_sys::ExecTypeFromTL(query.remote_columns);
         self.remote_slot = pg_sys::ExecInitExtraTupleSlot(executor, descriptor, &raw const pg_sys::TTSOpsMinimalTuple);
-        let rows = pg_sys::tuplestore_begin_heap(self.needs_random_access, false, pg_sys::work_mem);
-        let node_name =
-            request::fetch_rows(request, self.remote_slot, rows).inspect_err(|_| request::discard_rows(rows))?;
+        let (node_name, rows) =
+            fallback::fetch_result(request, self.get_local_row_count(), self.remote_slot, self.needs_random_access)?;
         self.remote_rows = rows;
         Ok(node_name)
     }

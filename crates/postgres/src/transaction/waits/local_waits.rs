@@ -99,12 +99,16 @@ pub unsafe fn iter_processes() -> impl Iterator<Item = *mut PGPROC> {
 
 /// Returns whether another process waits for a lock, other than an advisory one, that this backend holds in a conflicting mode.
 pub unsafe fn blocks_other_process() -> bool {
+    holds_awaited_lock(false)
+}
+
+pub unsafe fn holds_awaited_lock(includes_advisory_locks: bool) -> bool {
     iter_processes().any(|process| {
         let Some(lock) = NonNull::new((&raw const (*process).waitLock).read_volatile()) else { return false };
         let (tag, awaited_mode) = ((&raw const (*lock.as_ptr()).tag).read_volatile(), (*process).waitLockMode);
         let conflicts =
             |mode| pg_sys::DoLockModesConflict(mode, awaited_mode) && pg_sys::LockHeldByMe(&tag, mode, false);
-        tag.locktag_lockmethodid == pg_sys::DEFAULT_LOCKMETHOD as u8
+        (includes_advisory_locks || tag.locktag_lockmethodid == pg_sys::DEFAULT_LOCKMETHOD as u8)
             && (pg_sys::AccessShareLock as LOCKMODE..=pg_sys::AccessExclusiveLock as LOCKMODE).any(conflicts)
     })
 }

@@ -87,7 +87,7 @@ pub fn is_client_backend() -> bool {
     get_own_state().is_some_and(|state| state.serves_clients.load(Relaxed))
 }
 
-pub(super) unsafe fn serves_clients(process: *mut PGPROC) -> bool {
+pub unsafe fn serves_clients(process: *mut PGPROC) -> bool {
     get_state(process).serves_clients.load(Relaxed)
 }
 
