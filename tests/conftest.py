@@ -10,14 +10,15 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, costs, scheduling
 from harness.cluster import format_settings
 from harness.fail_points import DIRECTORY_VARIABLE, FailPoints
 from harness.lock_loss import LockLoss
 from harness.minio_server import MinioServer, start_minio
 from harness.network import create_network
+from harness.paths import TEMPLATE_CACHE_VARIABLE
 
-CORES_PER_CLUSTER = 2.25
+CORES_PER_WORKER = 1.6
 LOG_TAIL_LINE_COUNT = 10
 ROUTINE_LINE = re.compile(" (INFO|LOG:) ")
 running_clusters: list[Cluster] = []
@@ -30,13 +31,24 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--minio", action="store_true", help="use MinIO instead of the local object store")
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    costs.register_plugin(config)
+    # The workers inherit these variables. Otherwise each import of NumPy starts a spinning thread for each core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if TEMPLATE_CACHE_VARIABLE not in os.environ:
+        directory = tempfile.TemporaryDirectory(prefix="waterline-templates-", ignore_cleanup_errors=True)
+        config.add_cleanup(directory.cleanup)
+        os.environ[TEMPLATE_CACHE_VARIABLE] = directory.name
+
+
 def pytest_xdist_auto_num_workers() -> int:
-    return max(1, int(len(os.sched_getaffinity(0)) / CORES_PER_CLUSTER))
+    return max(1, int(len(os.sched_getaffinity(0)) / CORES_PER_WORKER))
 
 
+@pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
-    # The rolling upgrade takes minutes, which would extend a parallel run if it began last.
-    items.sort(key=lambda item: item.path.name != "test_rolling_upgrade.py")
+    if config.getoption("loadgroup", False):
+        scheduling.schedule_items(items, config.workerinput["workercount"])
     if config.getoption("--full-size"):
         for item in items:
             item.add_marker(pytest.mark.timeout(4 * 3600), append=False)

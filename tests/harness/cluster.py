@@ -8,7 +8,7 @@ import subprocess
 import tomllib
 import urllib.request
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -24,6 +24,8 @@ from harness.polling import wait_until
 from harness.ports import reserve_ports
 
 COMMAND_TIMEOUT_SECONDS = 3600
+ASSIGNMENT_TIMEOUT_SECONDS = 3
+SHARD_COUNT = 256
 # A machine that loses power does not close its connections.
 KEEPALIVES = {"keepalives_idle": 5, "keepalives_interval": 2, "keepalives_count": 10, "tcp_user_timeout": 25_000}
 Settings = Mapping[str, object] | Sequence[str] | None
@@ -69,6 +71,9 @@ class Cluster:
         with reserve_ports() as base_port:
             try:
                 cluster.start(settings, base_port=base_port, **options)
+                # Some configurations never get there.
+                with suppress(TimeoutError):
+                    wait_until(cluster.are_duties_assigned, "duties", ASSIGNMENT_TIMEOUT_SECONDS, (CommandError,))
                 yield cluster
             finally:
                 if cluster.config_path.exists():
@@ -172,6 +177,14 @@ class Cluster:
 
     def is_healthy(self) -> bool:
         return all(node["state"] == "running" for node in self.get_status()["nodes"])
+
+    def are_duties_assigned(self) -> bool:
+        """Whether each singleton role has an active node and each shard an owner. Nodes are ready shortly before."""
+        status = self.get_status()
+        active_roles = {node["role"] for node in status["nodes"] if node["leader"]}
+        if not active_roles >= {"log", "transcoder", "metadata"} or status["watermark_lsn"] is None:
+            return False
+        return sum(int(line.split()[2]) for line in self.run_command("log shards").splitlines()[1:]) == SHARD_COUNT
 
     def get_commit_lsn(self, timeout_seconds: float = 120) -> int:
         """Waits for a log leader, because the status has no `commit_lsn` during an election."""

@@ -1,6 +1,7 @@
 """Stock clients of the three engines: psycopg, ADBC Flight SQL and DuckDB."""
 
 import datetime
+import functools
 import importlib.resources
 from pathlib import Path
 from typing import Any, Literal
@@ -23,15 +24,26 @@ def quote_literal(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
 
 
-def create_duckdb(thread_count: int = 4) -> duckdb.DuckDBPyConnection:
-    """Returns an in-memory DuckDB with the Iceberg extension, loaded from the installed wheels."""
-    connection = duckdb.connect(
-        config={"autoinstall_known_extensions": False, "allow_community_extensions": False, "threads": thread_count}
-    )
+def open_duckdb(thread_count: int, checks_signatures: bool) -> duckdb.DuckDBPyConnection:
+    options = {"autoinstall_known_extensions": False, "allow_community_extensions": False, "threads": thread_count}
+    connection = duckdb.connect(config={**options, "allow_unsigned_extensions": not checks_signatures})
     for name in ("httpfs", "avro", "iceberg"):
         package = importlib.resources.files(f"duckdb_extension_{name}")
         path = package / "extensions" / f"v{duckdb.__version__}" / f"{name}.duckdb_extension"
         connection.execute(f"LOAD {quote_literal(str(path))}")
+    return connection
+
+
+@functools.cache
+def check_extension_signatures() -> None:
+    """DuckDB would hash the extensions' files for each connection, which takes half a second."""
+    open_duckdb(thread_count=4, checks_signatures=True).close()
+
+
+def create_duckdb(thread_count: int = 4) -> duckdb.DuckDBPyConnection:
+    """Returns an in-memory DuckDB with the Iceberg extension, loaded from the installed wheels."""
+    check_extension_signatures()
+    connection = open_duckdb(thread_count, checks_signatures=False)
     connection.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
     # As in the settings that `waterline connect` prints: a refresh that the catalog refuses can abort the process.
     connection.execute("SET httpfs_enable_credential_refresh = false")

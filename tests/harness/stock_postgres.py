@@ -5,11 +5,11 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from harness.cluster import run_process
-from harness.paths import POSTGRES_BIN_DIRECTORY
+from harness.paths import POSTGRES_BIN_DIRECTORY, TEMPLATE_CACHE_VARIABLE
 
 NOBODY_ID = 65534
 INITDB_OPTIONS = ["-N", "-Upostgres", "-EUTF8", "--locale=C"]
@@ -28,14 +28,30 @@ def get_command_prefix(directory: str) -> list[str]:
     return ["setpriv", f"--reuid={NOBODY_ID}", f"--regid={NOBODY_ID}", "--clear-groups"]
 
 
+def initialize_directory(directory: str, bin_directory: Path, command_prefix: list[str]) -> None:
+    """Runs `initdb`, or copies its output from the template cache."""
+    cache_directory = os.environ.get(TEMPLATE_CACHE_VARIABLE)
+    template = Path(cache_directory, "stock" + str(bin_directory).replace("/", "-")) if cache_directory else None
+    if template and template.exists():
+        run_process("cp", "-aT", template, directory)
+        return
+    has_builtin_locale = "--builtin-locale" in run_process(bin_directory / "initdb", "--help")
+    locale_options = BUILTIN_LOCALE_OPTIONS if has_builtin_locale else []
+    run_process(*command_prefix, bin_directory / "initdb", *INITDB_OPTIONS, *locale_options, directory)
+    if template:
+        with tempfile.TemporaryDirectory(dir=cache_directory) as staging_directory:
+            run_process("cp", "-aT", directory, f"{staging_directory}/data")
+            # Another worker may have stored the template meanwhile.
+            with suppress(OSError):
+                Path(staging_directory, "data").rename(template)
+
+
 @contextmanager
 def run_stock_postgres(*settings: str, bin_directory: Path = STOCK_BIN_DIRECTORY) -> Iterator[str]:
     """Yields the server's URL. Its locale and time zone are those of a compute node. `settings` are NAME=VALUE."""
     with tempfile.TemporaryDirectory(prefix="stock-") as directory:
         prefix = get_command_prefix(directory)
-        has_builtin_locale = "--builtin-locale" in run_process(bin_directory / "initdb", "--help")
-        locale_options = BUILTIN_LOCALE_OPTIONS if has_builtin_locale else []
-        run_process(*prefix, bin_directory / "initdb", *INITDB_OPTIONS, *locale_options, directory)
+        initialize_directory(directory, bin_directory, prefix)
         control = [*prefix, bin_directory / "pg_ctl", "-D", directory, "-l", f"{directory}/log"]
         options = " ".join(f"-c {setting}" for setting in ("timezone=UTC", "jit=off", *settings))
         run_process(*control, "-o", f"-h '' -k {directory} -p 5432 -F {options}", "start")

@@ -2,7 +2,7 @@
 //!
 //! A process is identified by its id and its start time, so a stale PID file never selects another program.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command};
@@ -81,21 +81,17 @@ impl Process {
         }
     }
 
-    /// Visits the process and its descendants, each before its children are listed, and returns them.
+    /// Signals the process and its descendants, each before its children are listed, and returns them.
     ///
     /// PostgreSQL's backends start their own sessions, so a process group would miss them.
-    fn visit_tree(&self, mut visit: impl FnMut(&Process) -> Result<()>) -> Result<Vec<Process>> {
+    pub fn signal_tree(&self, signal: Signal) -> Result<Vec<Process>> {
         let (mut tree, mut generation) = (Vec::new(), vec![*self]);
         while !generation.is_empty() {
-            generation.iter().try_for_each(&mut visit)?;
-            let children = list_children(&generation)?;
+            generation.iter().try_for_each(|process| process.send_signal(signal))?;
+            let children = ProcessTable::read()?.list_children(&generation);
             tree.extend(std::mem::replace(&mut generation, children));
         }
         Ok(tree)
-    }
-
-    pub fn signal_tree(&self, signal: Signal) -> Result<Vec<Process>> {
-        self.visit_tree(|process| process.send_signal(signal))
     }
 
     /// Returns once no thread of the tree runs. SIGSTOP takes effect at another time in each.
@@ -117,16 +113,15 @@ impl Process {
     /// Sums over the tree. A parent's CPU time and written bytes include its children that have exited.
     pub fn measure_tree(&self) -> Result<ResourceUse> {
         let mut total = ResourceUse::default();
-        self.visit_tree(|member| {
-            let Ok(process) = procfs::process::Process::new(member.pid) else { return Ok(()) };
+        for member in ProcessTable::read()?.list_tree(*self) {
+            let Ok(process) = procfs::process::Process::new(member.pid) else { continue };
             if let Ok(Stat { utime, stime, cutime, cstime, .. }) = process.stat() {
                 total.cpu_seconds +=
                     ((utime + stime) as f64 + (cutime + cstime) as f64) / procfs::ticks_per_second() as f64;
             }
             total.written_bytes += process.io().map_or(0, |counters| counters.write_bytes);
             total.anonymous_bytes += process.status().ok().and_then(|status| status.rssanon).unwrap_or(0) * 1024;
-            Ok(())
-        })?;
+        }
         Ok(total)
     }
 
@@ -139,12 +134,14 @@ impl Process {
     }
 
     pub async fn stop_children(&self, signal: Signal) -> Result<()> {
-        try_join_all(list_children(&[*self])?.iter().map(|child| child.stop_tree(signal))).await.map(drop)
+        let table = ProcessTable::read()?;
+        try_join_all(table.list_children(&[*self]).iter().map(|child| child.stop_tree(&table, signal))).await.map(drop)
     }
 
     /// Asks the process to exit, and kills whatever remains of its tree after `STOP_TIMEOUT`.
-    async fn stop_tree(&self, signal: Signal) -> Result<()> {
-        let tree = self.signal_tree(Signal::CONT)?;
+    async fn stop_tree(&self, table: &ProcessTable, signal: Signal) -> Result<()> {
+        let tree = table.list_tree(*self);
+        tree.iter().try_for_each(|process| process.send_signal(Signal::CONT))?;
         self.send_signal(signal)?;
         if tokio::time::timeout(STOP_TIMEOUT, wait_for_exit(&tree)).await.is_err() {
             for process in tree.iter().filter(|process| process.is_alive()) {
@@ -155,10 +152,26 @@ impl Process {
     }
 }
 
-fn list_children(parents: &[Process]) -> Result<Vec<Process>> {
-    let parent_pids: HashSet<_> = parents.iter().map(|parent| parent.pid).collect();
-    let statistics = procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok());
-    Ok(statistics.filter(|child| parent_pids.contains(&child.ppid)).map(|child| Process::from(&child)).collect())
+/// The machine's processes by the id of their parent. Reading it takes milliseconds for each hundred processes.
+struct ProcessTable(HashMap<i32, Vec<Process>>);
+
+impl ProcessTable {
+    fn read() -> Result<Self> {
+        let mut children = HashMap::<_, Vec<_>>::new();
+        for statistics in procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
+            children.entry(statistics.ppid).or_default().push(Process::from(&statistics));
+        }
+        Ok(Self(children))
+    }
+
+    fn list_children(&self, parents: &[Process]) -> Vec<Process> {
+        parents.iter().filter_map(|parent| self.0.get(&parent.pid)).flatten().copied().collect()
+    }
+
+    fn list_tree(&self, root: Process) -> Vec<Process> {
+        let descendants = self.list_children(&[root]).into_iter().flat_map(|child| self.list_tree(child));
+        std::iter::once(root).chain(descendants).collect()
+    }
 }
 
 /// Stops each role before those that it uses. `signal` is SIGTERM for a hand-over first, or SIGINT.
@@ -170,7 +183,8 @@ pub async fn stop_nodes(mut nodes: Vec<(Role, Process)>, signal: Signal) -> Resu
     };
     nodes.sort_by_key(get_stage);
     for stage in nodes.chunk_by(|first, second| get_stage(first) == get_stage(second)) {
-        try_join_all(stage.iter().map(|(_, process)| process.stop_tree(signal))).await?;
+        let table = ProcessTable::read()?;
+        try_join_all(stage.iter().map(|(_, process)| process.stop_tree(&table, signal))).await?;
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
+use tokio::time::Instant;
 use waterline_protocol::{ClusterConfig, NodeConfig};
 
 use crate::private_directory::create_private_directory;
@@ -17,6 +18,7 @@ use crate::process::{Process, spawn_in_new_session, stop_nodes};
 use crate::status::StatusClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const LOG_TAIL_LINE_COUNT: usize = 15;
 
 pub struct LocalCluster {
@@ -88,35 +90,47 @@ impl LocalCluster {
         timeout: Duration,
     ) -> Result<()> {
         let client = StatusClient::new(config)?;
-        let deadline = tokio::time::Instant::now() + timeout;
+        let deadline = Instant::now() + timeout;
         loop {
-            let mut pending_descriptions = Vec::new();
-            for (node, report) in nodes.iter().zip(client.fetch_reports(nodes).await) {
-                let Some(process) = self.find_process(&node.name) else {
-                    bail!("{} exited. {}", node.name, self.read_log_tail(&node.name));
-                };
-                // Another cluster's node may answer on this port.
-                let report = report.filter(|report| report.pid == process.pid as u32);
-                let status = report.map(|report| report.status).unwrap_or_default();
-                if !status.is_ready {
-                    pending_descriptions.push(format!(
-                        "{} ({})",
-                        node.name,
-                        status.problem.as_deref().unwrap_or("starting")
-                    ));
-                }
-            }
-            if pending_descriptions.is_empty() {
-                return Ok(());
-            }
+            let pending_nodes = self.list_pending_nodes(&client, nodes).await?;
+            let Some(&(first_node, _)) = pending_nodes.first() else { return Ok(()) };
+            let describe_node = |(node, problem): &(&NodeConfig, String)| format!("{} ({problem})", node.name);
             ensure!(
-                tokio::time::Instant::now() < deadline,
+                Instant::now() < deadline,
                 "not ready after {timeout:?}: {}. The logs are in {}",
-                pending_descriptions.join(", "),
+                pending_nodes.iter().map(describe_node).collect::<Vec<_>>().join(", "),
                 self.directory.join("logs").display()
             );
-            tokio::time::sleep(POLL_INTERVAL).await;
+            // Polling every node would take as much CPU time as their start.
+            let next_check_time = deadline.min(Instant::now() + FULL_CHECK_INTERVAL);
+            while Instant::now() < next_check_time {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if self.list_pending_nodes(&client, std::slice::from_ref(first_node)).await?.is_empty() {
+                    break;
+                }
+            }
         }
+    }
+
+    /// Returns the `nodes` that are not ready, each with its problem. Fails if one has exited.
+    async fn list_pending_nodes<'a>(
+        &self,
+        client: &StatusClient,
+        nodes: &'a [NodeConfig],
+    ) -> Result<Vec<(&'a NodeConfig, String)>> {
+        let mut pending_nodes = Vec::new();
+        for (node, report) in nodes.iter().zip(client.fetch_reports(nodes).await) {
+            let Some(process) = self.find_process(&node.name) else {
+                bail!("{} exited. {}", node.name, self.read_log_tail(&node.name));
+            };
+            // Another cluster's node may answer on this port.
+            let report = report.filter(|report| report.pid == process.pid as u32);
+            let status = report.map(|report| report.status).unwrap_or_default();
+            if !status.is_ready {
+                pending_nodes.push((node, status.problem.unwrap_or("starting".into())));
+            }
+        }
+        Ok(pending_nodes)
     }
 
     fn read_log_tail(&self, node_name: &str) -> String {

@@ -1,5 +1,6 @@
 -- Runs in single-user mode after initdb. An empty line ends a command.
 -- Every object gets an OID below 16384 that is the same on every node, and pg_dump omits it.
+-- The result may be cached for other clusters, so it must not depend on the configuration.
 -- Append only: stored catalogs refer to these OIDs.
 
 CREATE EXTENSION waterline;
@@ -14,11 +15,6 @@ INSERT INTO pg_am VALUES (9990, 'heap', 'waterline.table_handler', 't');
 CREATE ROLE waterline_peer LOGIN SUPERUSER;
 
 UPDATE pg_authid SET rolname = 'pg_waterline_peer' WHERE rolname = 'waterline_peer';
-
-ALTER ROLE postgres PASSWORD :postgres_password;
-
--- Tells the configured password from one that ALTER ROLE sets. The working directory is the data directory.
-COPY (SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres') TO '/proc/self/cwd/configured_verifier';
 
 CREATE FUNCTION waterline.verify_index(index regclass, is_unprivileged boolean DEFAULT false) RETURNS boolean
 LANGUAGE c STRICT AS 'libwaterline', 'waterline_verify_index';

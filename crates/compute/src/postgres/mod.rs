@@ -9,6 +9,7 @@ mod installation;
 mod private_view;
 mod settings;
 mod settings_check;
+mod template;
 
 use std::cell::Cell;
 use std::fs::{File, TryLockError};
@@ -33,6 +34,7 @@ use connection_settings::ConnectionSettings;
 pub use installation::Installation;
 use settings::quote_literal;
 pub use settings_check::check_postgres_settings;
+use template::Template;
 
 /// Puts a backend's heap in transparent huge pages. A backend wakes with a cold TLB and cold page tables, so this saves
 /// a tenth of its CPU time for about 2 MiB of memory (`journal/decisions/backend-cpu.md`).
@@ -125,9 +127,8 @@ impl Instance {
 
     pub async fn start_server(&self) -> anyhow::Result<Server<'_>> {
         self.create_data_directory().await?;
-        // The operator's settings are for sessions, and would change what the bootstrap script does.
-        self.write_configuration(&[])?;
-        self.bootstrap_catalog().await?;
+        self.initialize_catalog().await?;
+        self.set_postgres_password().await?;
         self.write_configuration(&self.context.node.postgres_settings)?;
         let mut command = self.build_command("postgres");
         // The catalog is complete, and COPY needs `PATH` to find a program.
@@ -176,7 +177,21 @@ impl Instance {
                 .with_context(|| format!("cannot remove {}", self.data_directory.display()))?;
         }
         std::fs::create_dir(&self.data_directory)?;
-        self.account.take_ownership(&self.data_directory)?;
+        self.account.take_ownership(&self.data_directory)
+    }
+
+    async fn initialize_catalog(&self) -> anyhow::Result<()> {
+        match Template::select(&self.installation)? {
+            Some(template) if template.exists() => template.copy_to(&self.data_directory, &self.account),
+            template => {
+                self.run_initdb().await?;
+                self.bootstrap_catalog().await?;
+                template.map_or(Ok(()), |template| template.store(&self.data_directory))
+            }
+        }
+    }
+
+    async fn run_initdb(&self) -> anyhow::Result<()> {
         let directory = File::open(&self.data_directory)?;
         // Some network file systems have no locks, which the node has already logged.
         let _ = directory.try_lock();
@@ -239,13 +254,23 @@ impl Instance {
         self.account.take_ownership(&extension_directory)?;
         self.write_file("extension/waterline.control", EXTENSION_CONTROL)?;
         self.write_file("extension/waterline--1.sql", include_str!("extension.sql"))?;
+        self.run_script(include_str!("bootstrap.sql")).await.context("cannot install the extension")
+    }
+
+    async fn set_postgres_password(&self) -> anyhow::Result<()> {
         let postgres_password = quote_literal(&self.context.config.credentials.postgres_password.0);
-        let script = include_str!("bootstrap.sql").replace(":postgres_password", &format!("E{postgres_password}"));
+        let script = include_str!("password.sql").replace(":postgres_password", &format!("E{postgres_password}"));
+        self.run_script(&script).await.context("cannot set the password of postgres")
+    }
+
+    /// Runs `script` in single-user mode, without the operator's settings, which would change what it does.
+    async fn run_script(&self, script: &str) -> anyhow::Result<()> {
+        self.write_file("postgresql.conf", settings::render_script_settings(&self.installation)?)?;
         let mut backend = self.build_command("postgres");
         backend.args(["--single", "-j", "-O", "-c", "exit_on_error=on", "-c", "log_min_error_statement=panic"]);
         // PostgreSQL's working directory is the data directory.
         backend.args(["-c", "extension_control_path=/proc/self/cwd", "template1"]).stdin(Stdio::piped());
-        run_to_completion(backend, &script).await.context("cannot install the extension")
+        run_to_completion(backend, script).await
     }
 }
 

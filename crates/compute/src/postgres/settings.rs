@@ -62,13 +62,35 @@ pub fn quote_literal(value: &str) -> String {
     format!("'{}'", value.replace('\\', r"\\").replace('\'', "''").replace('\n', r"\n").replace('\r', r"\r"))
 }
 
+fn render_line(name: &str, value: &str) -> String {
+    format!("{name} = {}\n", quote_literal(value))
+}
+
+fn get_library_path(installation: &Installation) -> anyhow::Result<String> {
+    let library_directory = installation.extension_library.parent().context("the library has no directory")?;
+    Ok(format!("$libdir:{}", library_directory.display()))
+}
+
+/// Returns the settings for the scripts that prepare a data directory. They depend on no node.
+pub fn render_script_settings(installation: &Installation) -> anyhow::Result<String> {
+    let library_path = get_library_path(installation)?;
+    let settings = [
+        ("dynamic_library_path", library_path.as_str()),
+        ("shared_preload_libraries", PRELOADED_LIBRARIES),
+        // A script's time goes mostly into initializing shared memory.
+        ("shared_buffers", "16MB"),
+        ("superuser_reserved_connections", "0"),
+        ("max_connections", "1"),
+    ];
+    Ok(FIXED_SETTINGS.iter().chain(&settings).map(|(name, value)| render_line(name, value)).collect())
+}
+
 pub fn render_settings(
     context: &NodeContext,
     installation: &Installation,
     connections: &ConnectionSettings,
     user_lines: &[String],
 ) -> anyhow::Result<String> {
-    let library_directory = installation.extension_library.parent().context("the library has no directory")?;
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
     let log_budgets = context.config.iter_nodes(waterline_protocol::Role::Log).map(|node| node.disk_budget.as_u64());
     // Rows that commit as files are cold, so only a load that would occupy much of the log takes that path.
@@ -81,8 +103,8 @@ pub fn render_settings(
         ("work_mem", format!("{work_memory_kib}kB")),
         ("temp_file_limit", (context.node.disk_budget.as_u64() >> 10).min(i32::MAX as u64).to_string()),
         ("waterline.disk_budget", (context.node.disk_budget.as_u64() >> 20).min(i32::MAX as u64).to_string()),
-        ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
         ("waterline.max_report_wait", context.config.settings.max_staleness_seconds.min(i32::MAX as u64).to_string()),
+        ("dynamic_library_path", get_library_path(installation)?),
         ("waterline.max_purge_delay", context.config.settings.max_purge_delay_seconds.min(i32::MAX as u64).to_string()),
     ];
     let libraries = match find_setting(user_lines, "shared_preload_libraries") {
@@ -116,11 +138,10 @@ pub fn render_settings(
         ("waterline.max_sessions", connections.max_session_count.to_string()),
         ("waterline.has_tls", if connections.tls.is_some() { "on" } else { "off" }.to_owned()),
     ];
-    let render_line = |name: &str, value: &str| format!("{name} = {}", quote_literal(value));
     let settings = FIXED_SETTINGS.iter().copied().chain(settings.iter().map(|(name, value)| (*name, value.as_str())));
     // The last line that names a parameter takes effect.
     let lines = (settings.map(|(name, value)| render_line(name, value)))
-        .chain(user_lines.iter().cloned())
+        .chain(user_lines.iter().map(|line| format!("{line}\n")))
         .chain(derived_settings.iter().map(|(name, value)| render_line(name, value)));
-    Ok(lines.map(|line| line + "\n").collect())
+    Ok(lines.collect())
 }

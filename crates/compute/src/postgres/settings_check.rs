@@ -14,6 +14,7 @@ pub async fn check_postgres_settings(mut context: NodeContext) -> Result<()> {
     context.node.data_directory = directory.path().to_owned();
     let instance = Instance::new(&context)?;
     instance.create_data_directory().await?;
+    instance.run_initdb().await?;
     for line in context.node.postgres_settings.iter().flat_map(|entry| entry.lines()) {
         let name = line.trim_start().split(['=', ' ', '\t']).next().unwrap_or_default().to_ascii_lowercase();
         check_line(&instance, &name, line).await.context(name)?;
