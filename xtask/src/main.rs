@@ -1,6 +1,7 @@
 //! `cargo xtask`: every command installs what it needs into `.tools/` first.
 
 mod install;
+mod testing;
 mod tools;
 
 use std::path::{Path, PathBuf};
@@ -21,11 +22,11 @@ enum Command {
     },
     /// Start a cluster, run the order workload and print a checked revenue report
     Demo(Forwarded),
-    /// Run the linters, the Rust tests and the cluster tests. With arguments, run only pytest with them
+    /// Run the linters, the Rust tests and the cluster tests. `--quick AREA` runs a subset; other arguments run only pytest
     Test(Forwarded),
     /// Run rustfmt, Clippy, ruff and mypy, and check the extension's layers and the known issues
     Lint,
-    /// Generate the README's known issues from the tests' xfail marks
+    /// Generate the lists of known issues from the tests' xfail marks
     KnownIssues,
     /// Merge changelog/ into CHANGELOG.md under the heading NAME, and generate the journal's index
     ReleaseNotes { name: String },
@@ -104,7 +105,7 @@ fn main() -> Result<()> {
             build_targets(shell, if release { Profile::Release } else { Profile::Dev }, &[]).map(drop)
         }
         Command::Demo(forwarded) => run_python_module(shell, Profile::Dev, "bench.demo", &forwarded.arguments),
-        Command::Test(forwarded) => run_tests(shell, &forwarded.arguments),
+        Command::Test(forwarded) => testing::run_tests(shell, &forwarded.arguments),
         Command::Lint => run_linters(shell),
         Command::KnownIssues => run_script(shell, "known_issues", &[]),
         Command::ReleaseNotes { name } => run_script(shell, "release_notes", &[&name]),
@@ -186,8 +187,11 @@ fn build_targets(shell: &Shell, profile: Profile, target_options: &[&str]) -> Re
         Profile::Release => ("release", "release"),
     };
     create_cargo_command(shell).args(["build", "--workspace", "--profile", profile_name]).args(target_options).run()?;
-    let target_directory = shell.var_os("CARGO_TARGET_DIR").unwrap_or("target".into());
-    Ok(shell.current_dir().join(target_directory).join(directory_name))
+    Ok(get_target_directory(shell).join(directory_name))
+}
+
+fn get_target_directory(shell: &Shell) -> PathBuf {
+    shell.current_dir().join(shell.var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
 fn run_python_module(shell: &Shell, profile: Profile, module: &str, arguments: &[String]) -> Result<()> {
@@ -232,27 +236,4 @@ fn audit_dependencies(shell: &Shell, should_check_advisories: bool) -> Result<()
     let advisories = should_check_advisories.then_some("advisories");
     Ok(cmd!(shell, "{cargo_deny} --workspace check --config xtask/deny.toml licenses bans sources {advisories...}")
         .run()?)
-}
-
-fn run_tests(shell: &Shell, pytest_arguments: &[String]) -> Result<()> {
-    if !pytest_arguments.is_empty() {
-        install_all_tools(shell)?;
-        return run_python_module(shell, Profile::Dev, "pytest", pytest_arguments);
-    }
-    install_build_tools(shell)?;
-    // Installing is bound by the network and compiling by the CPU, so they overlap.
-    std::thread::scope(|scope| {
-        let installer_shell = shell.clone();
-        let installer = scope.spawn(move || {
-            install_test_tools(&installer_shell)?;
-            run_python_linters(&installer_shell)?;
-            audit_dependencies(&installer_shell, false)
-        });
-        run_rust_linters(shell)?;
-        // `cargo test` omits the extension. In one build it compiles while DataFusion leaves cores idle.
-        build_targets(shell, Profile::Dev, &["--lib", "--bins", "--tests", "--examples"])?;
-        installer.join().expect("the installer thread does not panic")
-    })?;
-    create_cargo_command(shell).args(["test", "--workspace"]).run()?;
-    run_python_module(shell, Profile::Dev, "pytest", &["--numprocesses=auto", "--dist=worksteal"].map(String::from))
 }
