@@ -12,7 +12,7 @@ import duckdb
 import pytest
 
 from harness import Cluster, CommandError, wait_until
-from harness.bucket import check_engine_key, check_key_reads_only, list_bucket, open_bucket
+from harness.bucket import check_engine_key, open_bucket
 from harness.engines import create_duckdb
 from harness.readers import attach_engine
 
@@ -185,14 +185,14 @@ def test_tokens_see_only_granted_tables(granting_cluster: Cluster) -> None:
                 reader.read_rows("salaries")
 
 
-def test_table_with_more_partitions_than_one_session_policy_holds_is_readable(start_cluster) -> None:
+def test_table_with_many_partitions_is_readable(start_cluster) -> None:
     user = f'{{name = "ana", token = "{ANALYST_TOKEN}", grants = [{{database = "postgres", table = "events"}}]}}'
     cluster: Cluster = start_cluster([f"analytics.user=[{user}]"], computes=1)
     partitions = (f"CREATE TABLE events_{index} PARTITION OF events FOR VALUES IN ({index});" for index in range(100))
     cluster.query(f"CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id); {' '.join(partitions)}")
     cluster.query("INSERT INTO events SELECT generate_series(0, 99)")
     cluster.tier()
-    for engine, options in (("duckdb", ["--user=ana"]), ("duckdb", []), ("pyiceberg", [])):
+    for engine, options in (("duckdb", ["--user=ana"]), ("duckdb", []), ("pyiceberg", ["--user=ana"])):
         with attach_engine(cluster, engine, *options) as reader:
             assert sorted(reader.read_rows("events")) == [(index,) for index in range(100)]
     table = call_catalog(cluster, f"{attach_warehouse(cluster)}/public/tables/events", ANALYST_TOKEN)[1]
@@ -213,19 +213,6 @@ def test_duckdb_reads_two_tables_without_files_in_one_query(granting_cluster: Cl
 def test_engine_key_reads_no_system_table_and_no_manifest(granting_cluster: Cluster) -> None:
     granting_cluster.query("SELECT * FROM numbers", "duckdb")
     check_engine_key(granting_cluster)
-
-
-def test_vended_credentials_read_only_the_objects_of_their_table(granting_cluster: Cluster) -> None:
-    table = call_catalog(
-        granting_cluster, f"{attach_warehouse(granting_cluster)}/public/tables/numbers", ANALYST_TOKEN
-    )[1]
-    config, location = table["config"], table["metadata"]["location"]
-    assert config["s3.endpoint"] == granting_cluster.get_config()["object_store"]["endpoint"]
-    names = ("access_key_id", "secret_access_key", "session_token")
-    access_key = {name: config[f"s3.{name.replace('_', '-')}"] for name in names}
-    prefixes = tuple(entry["prefix"].removeprefix(f"{location}/") for entry in table["storage-credentials"])
-    assert sum(key.startswith(prefixes) and key.endswith(".parquet") for key in list_bucket(granting_cluster)) == 1
-    check_key_reads_only(granting_cluster, access_key, lambda key: key.startswith(prefixes))
 
 
 def test_store_checks_the_blocks_of_each_read_by_an_engine(start_cluster, external_store) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import pyarrow.fs
+import pyarrow.parquet
 import pytest
 
 from harness.cluster import Cluster
@@ -17,10 +18,25 @@ def open_bucket(cluster: Cluster, key: Mapping[str, str]) -> pyarrow.fs.FileSyst
         access_key=key["access_key_id"],
         secret_key=key["secret_access_key"],
         session_token=key.get("session_token"),
-        endpoint_override=config["endpoint"],
+        endpoint_override=key.get("endpoint", config["endpoint"]),
         region=config["region"],
     )
     return pyarrow.fs.SubTreeFileSystem(f"{config['bucket']}/{config.get('prefix', '')}".rstrip("/"), store)
+
+
+def parse_vended_key(table_config: Mapping[str, str]) -> dict[str, str]:
+    """Returns the key and the endpoint in the `config` of a loaded table, for `open_bucket`."""
+    names = ("access_key_id", "secret_access_key", "session_token", "endpoint")
+    return {name: table_config["s3." + name.replace("_", "-")] for name in names}
+
+
+def read_column(cluster: Cluster, key: Mapping[str, str], path: str, column: str) -> list[object]:
+    """Returns no values if `key` is denied the Parquet file at `path`."""
+    try:
+        return list(pyarrow.parquet.read_table(open_bucket(cluster, key).open_input_file(path))[column].to_pylist())
+    except OSError as error:
+        assert "ACCESS_DENIED" in str(error)
+        return []
 
 
 def list_bucket(cluster: Cluster) -> dict[str, int]:

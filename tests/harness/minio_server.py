@@ -1,4 +1,4 @@
-"""MinIO on loopback: an independent S3 implementation, with its own STS."""
+"""MinIO on loopback: an independent S3 implementation."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""The main job on an independent S3 implementation, with a key prefix and MinIO's own STS."""
+"""The main job on an independent S3 implementation, with a key prefix."""
 
 from collections import Counter
 

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use waterline_protocol::analytics::DEFAULT_DATABASE;
+use waterline_protocol::analytics::{CredentialVending, DEFAULT_DATABASE};
 use waterline_protocol::config::{AccessKey, split_address};
 use waterline_protocol::{ClusterConfig, Role};
 
@@ -77,21 +77,25 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
         _ => &endpoints.iceberg.as_ref().context("the cluster has no metadata node")?.uri,
     };
     let ca_path = config.tls.as_ref().map(|tls| match arguments.engine {
-        Engine::Duckdb => find_client_authorities(&tls.ca_certificate).display().to_string(),
+        Engine::Duckdb | Engine::Pyiceberg | Engine::Polars => {
+            find_client_authorities(&tls.ca_certificate).display().to_string()
+        }
         _ => tls.ca_certificate.display().to_string(),
     });
     let connection = Connection { uri, database: &arguments.database, token: &token.encode_token(), ca_path };
     let store = &config.object_store;
+    let reads_bucket = arguments.object_store_key || config.analytics.credential_vending == CredentialVending::None;
+    let s3_endpoint = if reads_bucket { &store.endpoint } else { uri };
     let settings = match arguments.engine {
         Engine::Postgres => connection.format_postgres_service(&config),
         Engine::Duckdb => connection.format_duckdb(),
         Engine::Pyiceberg => connection.format_pyiceberg(),
-        Engine::Polars => format!("{}\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
-        Engine::Clickhouse => connection.format_clickhouse(&store.endpoint, &store.bucket),
+        Engine::Polars => connection.format_polars(),
+        Engine::Clickhouse => connection.format_clickhouse(s3_endpoint, &store.bucket),
         Engine::Trino => {
             let key = arguments.object_store_key.then_some(config.analytics.engine_key.as_ref());
             let key = key.map(|key| key.context("--object-store-key needs analytics.engine_key in the configuration"));
-            connection.format_trino(&store.endpoint, &store.region, key.transpose()?)
+            connection.format_trino(s3_endpoint, &store.region, key.transpose()?)
         }
         Engine::Adbc => connection.format_adbc(),
     };
@@ -148,6 +152,13 @@ impl Connection<'_> {
              from pyiceberg.catalog.rest import RestCatalog\n\n\
              catalog = RestCatalog(\"waterline\", uri={uri}, warehouse={database}, token={token}{tls})\n"
         )
+    }
+
+    /// Polars reads the files with its own client, which takes its authorities from the environment.
+    fn format_polars(&self) -> String {
+        let tls = self
+            .format_tls_option(|path| format!("import os\n\nos.environ[\"SSL_CERT_FILE\"] = {}\n", quote_python(path)));
+        format!("{}\n{tls}{POLARS_FUNCTION}", self.format_pyiceberg())
     }
 
     fn format_clickhouse(&self, endpoint: &str, bucket: &str) -> String {

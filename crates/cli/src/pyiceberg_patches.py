@@ -45,9 +45,20 @@ def parse_location(location, properties=arrow_io.EMPTY_DICT):
     return scheme, bucket, location.removeprefix("s3://") if "waterline.lsn" in properties else path
 
 
+def create_s3_file_system(io, bucket):
+    """PyIceberg does not pass the catalog's certificate authority to PyArrow, which reads the files from there."""
+    file_system = inspect.unwrap(create_s3_file_system)(io, bucket)
+    if "waterline.lsn" not in io.properties or "ssl" not in io.properties:
+        return file_system
+    reconstruct, (options,) = file_system.__reduce__()
+    return reconstruct(options | {"tls_ca_file_path": io.properties["ssl"]["cabundle"]})
+
+
 if pyiceberg_version.startswith("0.12."):
     parse_location.__wrapped__ = inspect.unwrap(arrow_io.PyArrowFileIO.parse_location)
     arrow_io.PyArrowFileIO.parse_location = staticmethod(parse_location)
+    create_s3_file_system.__wrapped__ = inspect.unwrap(arrow_io.PyArrowFileIO._initialize_s3_fs)
+    arrow_io.PyArrowFileIO._initialize_s3_fs = create_s3_file_system
     read_filtered_batches.__wrapped__ = inspect.unwrap(arrow_io._task_to_record_batches)
     arrow_io._task_to_record_batches = read_filtered_batches
     configure_headers.__wrapped__ = inspect.unwrap(rest.RestCatalog._config_headers)

@@ -26,10 +26,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
-    runtime.block_on(serve_node(context))
+    // Engines read through the catalog, and their scans must not delay the commit of a fold.
+    let catalog_runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(serve_node(context, catalog_runtime.handle()))
 }
 
-async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
+async fn serve_node(context: NodeContext, catalog_runtime: &tokio::runtime::Handle) -> anyhow::Result<()> {
     let transport = Transport::new(&context.config)?;
     let listener = Listener::bind(&transport, context.node.get_listen_address()).await?;
     let store = open_object_store(&context.config.object_store)?;
@@ -60,8 +62,9 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
         (request, Some(_)) => drop(request_sender.try_send(request)),
         (_, None) => {}
     }));
-    let catalog =
-        serve_catalog(context, node.store.clone(), node.reader.clone(), node.log.clone(), node.latest.subscribe());
+    let catalog_store = open_object_store(&context.config.object_store)?;
+    let catalog = serve_catalog(context, catalog_store, node.reader.clone(), node.log.clone(), node.latest.subscribe());
+    let catalog = async { catalog_runtime.spawn(catalog).await? };
     let manifest_work = async {
         node.reader.bind_to_log(node.log.wait_for_identity(|problem| node.context.set_problem(problem)).await);
         let role = SingletonRole::Metadata;

@@ -10,6 +10,7 @@ use waterline_columnar::manifest::registry::{MemberRegistry, create_registry};
 use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, TieringState};
 use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, convert_store_error, get_root_uri};
+use waterline_protocol::analytics::list_granted_tables;
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::CatalogChange;
@@ -294,6 +295,7 @@ impl ActiveService {
         };
         let config = &self.node.context.config;
         let mut policy = Policy::new(&config.settings, &get_root_uri(&config.object_store));
+        policy.granted_tables = list_granted_tables(config, &manifest.control.tables);
         if self.is_compaction_awaited() {
             policy.page_copy_delay = policy.page_copy_delay.and(Some(Duration::ZERO));
         }

@@ -1,6 +1,6 @@
 //! Which tables an analytics client sees. The catalog and the query server share these rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,10 +10,6 @@ use crate::ClusterConfig;
 use crate::config::{AccessKey, Secret};
 
 pub const DEFAULT_DATABASE: &str = "postgres";
-/// Vended credentials are handed out for this long, and then still outlast the longest scan.
-pub const CREDENTIAL_REUSE_SECONDS: u64 = 900;
-/// STS limits a session to 12 hours.
-pub const MAX_SCAN_SECONDS_WITH_STS: u64 = 12 * 3600 - CREDENTIAL_REUSE_SECONDS;
 
 pub type Tables = BTreeMap<TableId, Arc<TableDescriptor>>;
 
@@ -24,9 +20,8 @@ pub struct AnalyticsConfig {
     #[serde(rename = "user", skip_serializing_if = "Vec::is_empty")]
     pub users: Vec<AnalyticsUser>,
     pub credential_vending: CredentialVending,
-    /// Where `AssumeRole` is sent. Defaults to the object store's endpoint.
+    /// Only the catalogs of cluster version 5 use this key and the next. They share the file during a rolling upgrade.
     pub sts_endpoint: Option<String>,
-    /// The role that `AssumeRole` names. AWS requires it.
     pub role_arn: Option<String>,
     /// For engines that cannot take credentials from the catalog. It reads every table's files but no system table.
     pub engine_key: Option<AccessKey>,
@@ -44,11 +39,13 @@ pub struct AnalyticsConfig {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum CredentialVending {
-    /// Temporary credentials for that table's objects alone.
+    /// Credentials for the catalog's S3 endpoint, which checks the token and the file at each request.
     #[default]
-    Sts,
-    /// Nothing: engines bring their own credentials. For an object store without STS; grants then bind only the
-    /// catalog and the query server. See `journal/decisions/analytics-credentials.md`.
+    #[serde(alias = "sts")]
+    Catalog,
+    /// Nothing: engines read the bucket with their own credentials, so no byte of a scan crosses a metadata node. Off,
+    /// because grants then bind only the catalog and the query server. Turn it on if every engine may read every table.
+    /// See `journal/decisions/analytics-credentials.md`.
     None,
 }
 
@@ -83,12 +80,17 @@ impl Principal {
         if token.is_empty() {
             return None;
         }
+        Self::find_by_token(config, |secret| secret.matches_token(token)).map(|(principal, _)| principal)
+    }
+
+    /// Returns the first token of the current configuration that satisfies `is_match`, and its owner.
+    pub fn find_by_token(config: &ClusterConfig, is_match: impl Fn(&Secret) -> bool) -> Option<(Self, Secret)> {
         config.with_current(|config| {
-            if config.credentials.iter_analytics_tokens().any(|secret| secret.matches_token(token)) {
-                return Some(Self::UNRESTRICTED);
+            if let Some(token) = config.credentials.iter_analytics_tokens().find(|token| is_match(token)) {
+                return Some((Self::UNRESTRICTED, token.clone()));
             }
-            let user = config.analytics.users.iter().find(|user| user.token.matches_token(token))?;
-            Some(Self { grants: Some(user.grants.as_slice().into()) })
+            let user = config.analytics.users.iter().find(|user| is_match(&user.token))?;
+            Some((Self { grants: Some(user.grants.as_slice().into()) }, user.token.clone()))
         })
     }
 
@@ -113,6 +115,14 @@ impl Principal {
     pub fn iter_readable_tables<'a>(&self, tables: &'a Tables) -> impl Iterator<Item = &'a Arc<TableDescriptor>> {
         tables.values().filter(|table| self.can_read_table(table))
     }
+}
+
+/// Returns the tables and partitions whose rows an `[[analytics.user]]` of the current configuration may read.
+pub fn list_granted_tables(config: &ClusterConfig, tables: &Tables) -> BTreeSet<TableId> {
+    let grants =
+        config.with_current(|config| config.analytics.users.iter().flat_map(|user| user.grants.clone()).collect());
+    let all_users = Principal { grants: Some(grants) };
+    tables.values().filter(|table| all_users.can_read_rows(table, tables)).map(|table| table.id).collect()
 }
 
 /// Iterates over `table` and the partitioned tables above it.

@@ -30,7 +30,7 @@ pub struct NodeStatus {
     /// Likewise, while a compute node cannot reach a lock owner that the others reach. It then refuses new sessions.
     #[serde(skip)]
     pub link_problem: Option<String>,
-    /// `metadata` only: why the catalog cannot give engines credentials. It is merged into `problem` too.
+    /// `metadata` only: why the catalog cannot read for engines. It is merged into `problem` too.
     #[serde(skip)]
     pub credential_problem: Option<String>,
     #[serde(skip)]

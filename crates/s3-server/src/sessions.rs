@@ -1,4 +1,5 @@
 //! Temporary credentials from STS `AssumeRole`, limited by a session policy to reading some key prefixes.
+//! Only the catalogs of cluster version 5 request them, during a rolling upgrade.
 //!
 //! Sessions are stateless: the token holds the grant, the access key id is a MAC of the token, and the secret key is a
 //! MAC of the access key id.

@@ -6,7 +6,7 @@ from analytics.regressions.test_moved_table_is_granted_after_drop import TOKEN, 
 from harness import Cluster
 
 
-def read_salaries(start_cluster, initial_schema: str) -> list[int]:
+def read_salaries(start_cluster, initial_schema: str) -> list[object]:
     """Returns the amounts in the table's current file that the analyst's credentials can read."""
     user = f'{{name = "ana", token = "{TOKEN}", grants = [{{database = "postgres", schema = "public"}}]}}'
     cluster: Cluster = start_cluster([f"analytics.user=[{user}]"], computes=1)

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use apache_avro::types::Value as Avro;
 use apache_avro::writer::datum::GenericDatumWriter;
-use apache_avro::{Codec, DeflateSettings, Schema, Writer};
+use apache_avro::{Codec, DeflateSettings, Reader, Schema, Writer};
 use serde_json::{Value as Json, json};
 use waterline_types::{Result, error};
 
@@ -204,4 +204,28 @@ fn encode_container(
         writer.into_inner()
     };
     encode().map_err(|error| error!(Internal, "cannot encode Iceberg metadata: {error}"))
+}
+
+/// Returns the URIs of the files in a manifest.
+pub fn decode_file_uris(manifest: &[u8]) -> Result<Vec<String>> {
+    decode_strings(manifest, &["data_file", "file_path"])
+}
+
+pub fn decode_manifest_uris(manifest_list: &[u8]) -> Result<Vec<String>> {
+    decode_strings(manifest_list, &["manifest_path"])
+}
+
+/// Returns the string at `field_path` in each record.
+fn decode_strings(container: &[u8], field_path: &[&str]) -> Result<Vec<String>> {
+    let convert_error = |cause| error!(Corrupt, "cannot decode Iceberg metadata: {cause}");
+    let take_field = |record, name: &&str| match record {
+        Avro::Record(fields) => Some(fields.into_iter().find(|(field_name, _)| field_name == name)?.1),
+        _ => None,
+    };
+    let records = Reader::new(container).map_err(convert_error)?;
+    let strings = records.map(|record| match field_path.iter().try_fold(record.map_err(convert_error)?, take_field) {
+        Some(Avro::String(text)) => Ok(text),
+        _ => Err(error!(Corrupt, "a record of Iceberg metadata has no string at {field_path:?}")),
+    });
+    strings.collect()
 }

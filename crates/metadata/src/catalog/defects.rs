@@ -152,6 +152,21 @@ pub(super) fn find_type_defect(column: &Column) -> Option<Defect> {
     }
 }
 
+pub fn list_dropped_positions(table: &TableDescriptor) -> Vec<usize> {
+    (0..table.columns.len()).filter(|&position| table.columns[position].is_dropped).collect()
+}
+
+/// Returns whether `file` may have a value in a column at one of `positions`. Format version 1 does not tell which
+/// columns have exceptional values.
+pub fn has_column_values(file: &DataFile, positions: &[usize]) -> bool {
+    positions.iter().any(|&position| {
+        file.statistics.get_column(position).is_some_and(|statistics| {
+            statistics.null_count < file.info.row_count
+                || file.iceberg_columns.as_ref().is_none_or(|columns| columns[position].has_unrepresentable_values)
+        })
+    })
+}
+
 /// PyIceberg evaluates a filter on a column that a file lacks with Python's operators. For those `None != 3` is true,
 /// and a `date` or a `UUID` never equals the integer or the bytes of a constant.
 fn has_comparable_default(column: &Column) -> bool {

@@ -11,13 +11,13 @@ mod copies;
 mod credentials;
 pub(crate) mod defects;
 mod freshness;
-mod grants;
 mod names;
 mod positions;
 mod publisher;
 mod rest;
+mod s3_endpoint;
 mod schema;
-mod session_policy;
+mod snapshot_index;
 mod table;
 
 use std::sync::Arc;
@@ -26,23 +26,23 @@ use anyhow::Context;
 use object_store::ObjectStore;
 use tokio::sync::watch;
 use waterline_columnar::get_root_uri;
+use waterline_columnar::manifest::format::get_delta_path;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_protocol::transport::StreamListener;
 use waterline_protocol::{ClusterConfig, LogClient, NodeContext};
 
 pub use self::client::ClientLibrary;
-use self::credentials::CredentialVendor;
-use self::grants::GrantChecker;
 use self::positions::Positions;
 pub use self::publisher::Publisher;
+use self::s3_endpoint::S3Endpoint;
+use self::snapshot_index::SnapshotIndex;
 pub use self::table::{PublishedTable, TableSource};
 
 struct Catalog {
     config: Arc<ClusterConfig>,
     positions: Positions,
     publisher: Publisher,
-    grants: GrantChecker,
-    credentials: CredentialVendor,
+    snapshots: Arc<SnapshotIndex>,
 }
 
 /// Serves the catalog until the process ends. `latest` must hold only committed manifests.
@@ -60,24 +60,26 @@ pub async fn serve_catalog(
     let mut manifests = latest.clone();
     let catalog = Arc::new(Catalog {
         positions: Positions::new(&config.settings, reader.clone(), log, latest),
-        grants: GrantChecker::new(store.clone(), reader.clone()),
+        snapshots: Arc::new(SnapshotIndex::new(store.clone(), get_root_uri(&config.object_store))),
         publisher: Publisher::new(store, get_root_uri(&config.object_store), max_scan_duration),
-        credentials: CredentialVendor::new(config.clone())?,
         config,
     });
-    let check_bucket = async || {
+    let s3_endpoint = S3Endpoint::new(catalog.config.clone(), catalog.snapshots.clone())?;
+    let check_bucket = || async {
         // It fails until `reader` is bound to the log.
         catalog.positions.get_latest()?;
         reader.load_latest().await.map(drop)
     };
-    let probe_credentials = async {
+    let probe_store = async {
         // Until then the object store may be starting, and the node reports that.
         let _ = manifests.wait_for(Option::is_some).await;
-        catalog.credentials.probe_vending(&context).await
+        // S3 answers 403 for an absent object if the key cannot list.
+        let get_probe_path = || get_delta_path(manifests.borrow().as_ref().map_or(0, |latest| latest.number));
+        s3_endpoint.probe_store(&context, get_probe_path).await
     };
     tokio::select! {
-        never = probe_credentials => match never {},
-        result = rest::serve_requests(listener, catalog.clone()) => Ok(result?),
+        never = probe_store => match never {},
+        result = rest::serve_requests(listener, catalog.clone(), s3_endpoint.build_service()) => Ok(result?),
         never = catalog.positions.track_freshness(&context) => match never {},
         never = catalog.publisher.collect_garbage_periodically(check_bucket) => match never {},
     }

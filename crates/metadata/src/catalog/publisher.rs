@@ -28,6 +28,7 @@ use super::ClientLibrary;
 use super::avro::{FileEntry, ManifestEntry, encode_manifest, encode_manifest_list};
 use super::copies::{Copies, needs_copies};
 use super::positions::ResolvedPosition;
+use super::snapshot_index::{KeySet, Snapshot, SnapshotName};
 use super::table::{FileGroup, PublishedTable, TableSource, build_delete_entry, get_copy_prefix};
 
 const CACHED_TABLE_COUNT: usize = 1024;
@@ -42,26 +43,30 @@ const COPY_CACHE_BYTES: u64 = 8 << 20;
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(60);
 
 const MANIFEST_NAME: NamePattern = NamePattern { prefix: "manifest-", suffix: ".avro" };
-const MANIFEST_LIST_NAME: NamePattern = NamePattern { prefix: "snap-", suffix: ".avro" };
+pub(super) const MANIFEST_LIST_NAME: NamePattern = NamePattern { prefix: "snap-", suffix: ".avro" };
 /// ClickHouse parses a version number from the start of the name.
-const METADATA_NAME: NamePattern = NamePattern { prefix: "00001-", suffix: ".metadata.json" };
+pub(super) const METADATA_NAME: NamePattern = NamePattern { prefix: "00001-", suffix: ".metadata.json" };
 
 /// The text around the UUID in an object's name.
-struct NamePattern {
+pub(super) struct NamePattern {
     prefix: &'static str,
     suffix: &'static str,
 }
 
 impl NamePattern {
-    fn generate_path(&self, table: TableId) -> Path {
-        format!("{ICEBERG_PREFIX}/{table}/{}{}{}", self.prefix, Uuid::from_u128(rand::random()), self.suffix).into()
+    pub(super) fn format_path(&self, name: SnapshotName) -> Path {
+        format!("{ICEBERG_PREFIX}/{}/{}{}{}", name.table, self.prefix, name.uuid, self.suffix).into()
     }
 
-    fn matches_path(&self, path: &Path) -> bool {
-        let [ICEBERG_PREFIX, table, name] = path.as_ref().split('/').collect::<Vec<_>>()[..] else { return false };
-        let uuid = name.strip_prefix(self.prefix).and_then(|rest| rest.strip_suffix(self.suffix));
-        table.parse::<u32>().is_ok() && uuid.is_some_and(|uuid| Uuid::try_parse(uuid).is_ok())
+    pub(super) fn parse_path(&self, path: &Path) -> Option<SnapshotName> {
+        let [ICEBERG_PREFIX, table, name] = path.as_ref().split('/').collect::<Vec<_>>()[..] else { return None };
+        let uuid = name.strip_prefix(self.prefix)?.strip_suffix(self.suffix)?;
+        Some(SnapshotName { table: TableId(table.parse().ok()?), uuid: Uuid::try_parse(uuid).ok()? })
     }
+}
+
+fn generate_name(table: TableId) -> SnapshotName {
+    SnapshotName { table, uuid: Uuid::from_u128(rand::random()) }
 }
 
 #[derive(Clone)]
@@ -69,6 +74,9 @@ struct Expiring<T> {
     value: T,
     expires_at: Instant,
 }
+
+/// With the keys of the manifest and its files.
+type PublishedManifest = (ManifestEntry, Arc<KeySet>);
 
 /// The table, the schema id, the manifest number, the position, the id of the first copy, whether the table's UUID
 /// depends on the schema, and whether some null counts are omitted.
@@ -87,7 +95,7 @@ pub struct Publisher {
     copies: Cache<(TableId, u64, Lsn), Expiring<Arc<Copies>>>,
     tables: Cache<TableKey, Expiring<Arc<PublishedTable>>>,
     /// By table, schema id, the digest of the files, and whether some null counts are omitted.
-    manifests: Cache<(TableId, u64, u128, bool), Expiring<ManifestEntry>>,
+    manifests: Cache<(TableId, u64, u128, bool), Expiring<PublishedManifest>>,
 }
 
 /// Concurrent callers share one call of `create`.
@@ -200,21 +208,22 @@ impl Publisher {
         }
         let manifests: Vec<_> = stream::iter(writes).buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;
         let expires_at = manifests.iter().map(|manifest| manifest.expires_at).fold(self.draw_expiry(), Instant::min);
-        let entries: Vec<_> = manifests.into_iter().map(|manifest| manifest.value).collect();
+        let (entries, key_sets): (Vec<_>, Vec<_>) = manifests.into_iter().map(|manifest| manifest.value).unzip();
 
-        let list_path = MANIFEST_LIST_NAME.generate_path(table.id);
-        let metadata_path = METADATA_NAME.generate_path(table.id);
+        let (name, rule) = (generate_name(table.id), source.build_access_rule());
+        let (list_path, metadata_path) = (MANIFEST_LIST_NAME.format_path(name), METADATA_NAME.format_path(name));
         let list_uri = format!("{}/{list_path}", self.root_uri);
-        let metadata = source.build_metadata(&self.root_uri, &list_uri);
+        let metadata = source.build_metadata(&self.root_uri, &list_uri, &rule);
         tokio::try_join!(
             self.write_object(&list_path, encode_manifest_list(source.get_snapshot_id(), &entries)?),
             self.write_object(&metadata_path, metadata.to_string().into_bytes()),
         )?;
         let metadata_location = format!("{}/{metadata_path}", self.root_uri);
-        Ok(Expiring { value: Arc::new(PublishedTable { metadata_location, metadata }), expires_at })
+        let snapshot = Arc::new(Snapshot::new(name, rule, &self.root_uri, key_sets));
+        Ok(Expiring { value: Arc::new(PublishedTable { metadata_location, metadata, snapshot }), expires_at })
     }
 
-    async fn write_manifest(&self, source: &TableSource, group: FileGroup<'_>) -> Result<Expiring<ManifestEntry>> {
+    async fn write_manifest(&self, source: &TableSource, group: FileGroup<'_>) -> Result<Expiring<PublishedManifest>> {
         let table = source.descriptor.id;
         let expires_at = self.draw_expiry();
         let mut files = group.build_entries(source, &self.root_uri);
@@ -234,14 +243,15 @@ impl Publisher {
         let content = group.get_content();
         let file_count = files.len();
         let row_count = files.iter().map(|file| file.row_count).sum();
+        let path = MANIFEST_NAME.format_path(generate_name(table));
+        let uri = format!("{}/{path}", self.root_uri);
+        let keys = KeySet::from_uris(&self.root_uri, files.iter().map(|file| &file.uri).chain([&uri]));
         let schema = source.schema.clone();
         let encoded = tokio::task::spawn_blocking(move || encode_manifest(content, &schema, files)).await;
         let bytes = encoded.map_err(|cause| error!(Internal, "encoding a manifest failed: {cause}"))??;
-        let path = MANIFEST_NAME.generate_path(table);
-        let uri = format!("{}/{path}", self.root_uri);
         let entry = ManifestEntry { uri, content, size_bytes: bytes.len() as u64, file_count, row_count };
         self.write_object(&path, bytes).await?;
-        Ok(Expiring { value: entry, expires_at })
+        Ok(Expiring { value: (entry, Arc::new(keys)), expires_at })
     }
 
     /// Stores a packed file under its own name. The collector deletes that object once no manifest names the file.
@@ -275,7 +285,10 @@ impl Publisher {
     }
 
     /// `check_bucket` fails unless the bucket is this cluster's, since another may allow longer scans.
-    pub(super) async fn collect_garbage_periodically(&self, check_bucket: impl AsyncFn() -> Result<()>) -> Infallible {
+    pub(super) async fn collect_garbage_periodically<F: Future<Output = Result<()>>>(
+        &self,
+        check_bucket: impl Fn() -> F,
+    ) -> Infallible {
         loop {
             tokio::time::sleep(self.get_reuse_period().max(Duration::from_secs(1))).await;
             if let Err(error) = async {
@@ -319,7 +332,9 @@ async fn is_own_object(
     };
     let copy_prefix = Path::from(get_copy_prefix(table));
     if path.prefix_match(&copy_prefix).and_then(|rest| FileName::parse_path(&rest.collect())).is_none() {
-        return Ok([MANIFEST_NAME, MANIFEST_LIST_NAME, METADATA_NAME].iter().any(|pattern| pattern.matches_path(path)));
+        return Ok([MANIFEST_NAME, MANIFEST_LIST_NAME, METADATA_NAME]
+            .iter()
+            .any(|pattern| pattern.parse_path(path).is_some()));
     }
     let deltas_prefix = Path::from(format!("{copy_prefix}/{DELTAS_PREFIX}"));
     let has_manifest = async { store.list(Some(&deltas_prefix)).try_next().await.map(|delta| delta.is_some()) };

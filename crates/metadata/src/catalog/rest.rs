@@ -5,21 +5,26 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query, Request, State};
-use axum::http::{StatusCode, Uri, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use s3s::service::S3Service;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use waterline_columnar::{FileName, get_root_uri};
+use waterline_columnar::{ICEBERG_PREFIX, get_root_uri, get_table_prefix};
 use waterline_protocol::analytics::{CredentialVending, DEFAULT_DATABASE, Principal, Tables};
 use waterline_protocol::authorization::parse_authorization;
+use waterline_protocol::config::Secret;
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
 
+use super::credentials::{EngineCredentials, SESSION_TOKEN};
 use super::names::{Position, Warehouse, WarehouseKind};
 use super::positions::{ReadKind, ResolvedPosition};
+use super::s3_endpoint::route_signed_request;
+use super::snapshot_index::SnapshotName;
 use super::table::TableSource;
 use super::{Catalog, ClientLibrary};
 
@@ -78,7 +83,11 @@ impl axum::serve::Listener for HttpListener {
     }
 }
 
-pub(super) async fn serve_requests(listener: StreamListener, catalog: Arc<Catalog>) -> std::io::Result<()> {
+pub(super) async fn serve_requests(
+    listener: StreamListener,
+    catalog: Arc<Catalog>,
+    s3_service: S3Service,
+) -> std::io::Result<()> {
     let router = Router::new()
         .route("/v1/config", get(attach_warehouse))
         .route("/v1/{prefix}/namespaces", get(list_namespaces))
@@ -91,6 +100,7 @@ pub(super) async fn serve_requests(listener: StreamListener, catalog: Arc<Catalo
         .with_state(catalog);
     // A layer of `router` itself would run after the path is matched.
     let router = Router::new().fallback_service(router).layer(map_request(normalize_path));
+    let router = router.layer(from_fn_with_state(s3_service, route_signed_request));
     axum::serve(HttpListener(listener), router).await
 }
 
@@ -112,12 +122,14 @@ async fn normalize_path(mut request: Request) -> Request {
 async fn authenticate_request(State(catalog): CatalogState, mut request: Request, next: Next) -> Response {
     let started_at = Instant::now();
     let token = request.headers().get(header::AUTHORIZATION).and_then(|value| parse_authorization(value.as_bytes()));
-    let Some(principal) = token.and_then(|token| Principal::authenticate_token(&catalog.config, &token)) else {
+    let find_principal = |token: &str| Principal::find_by_token(&catalog.config, |secret| secret.matches_token(token));
+    let Some((principal, token)) = token.as_deref().and_then(find_principal) else {
         let message = "the analytics token is missing or wrong".to_owned();
         return RestError(StatusCode::UNAUTHORIZED, "NotAuthorizedException", message).into_response();
     };
     let client = ClientLibrary::from_headers(request.headers());
     request.extensions_mut().insert(principal);
+    request.extensions_mut().insert(token);
     request.extensions_mut().insert(client);
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let response = next.run(request).await;
@@ -322,7 +334,7 @@ fn check_clickhouse_request(uri: &Uri, table: &TableDescriptor, namespace: &Name
     .into())
 }
 
-/// Returns the table once `client` would read it correctly. Waits for compaction to repair the current files.
+/// Returns the table once `principal` may read its files, and `client` would read them correctly. Waits for compaction to repair the current files.
 async fn resolve_table(
     catalog: &Catalog,
     principal: &Principal,
@@ -341,84 +353,103 @@ async fn resolve_table(
         let latest = catalog.positions.get_latest()?;
         let source = catalog.publisher.prepare_source(position, table, client, &catalog.config.analytics).await?;
         let omitted_column = source.omitted_columns.iter().min_by_key(|(_, defect)| defect.is_repaired_automatically());
-        let Some((column, defect)) = omitted_column.filter(|_| client.matches_name(name, &table.name)) else {
-            return Ok((namespace, source));
+        let (refusal, is_repaired_automatically) = match omitted_column {
+            Some((column, defect)) if client.matches_name(name, &table.name) => {
+                let description = defect.get_description();
+                let error = error!(
+                    Unsupported,
+                    "column {column:?} of table {name:?} {description}, or read the other columns from \
+                     \"{name}{PARTIAL_SUFFIX}\", or use the query server"
+                );
+                (error.into(), defect.is_repaired_automatically())
+            }
+            _ if principal.can_read_all_tables() || source.build_access_rule().permits_principal(principal) => {
+                return Ok((namespace, source));
+            }
+            _ => {
+                let message = format!(
+                    "the files of table {name:?} at position {} hold the values of a dropped column, which no grant \
+                     covers; read a position after compaction has rewritten them, or use the query server",
+                    position.lsn
+                );
+                (RestError(StatusCode::FORBIDDEN, "ForbiddenException", message), true)
+            }
         };
         let is_current = position.lsn >= latest.control.commit_lsn;
-        if !defect.is_repaired_automatically() || !is_current || Instant::now() > deadline {
-            let description = defect.get_description();
-            return Err(error!(
-                Unsupported,
-                "column {column:?} of table {name:?} {description}, or read the other columns from \
-                 \"{name}{PARTIAL_SUFFIX}\", or use the query server"
-            )
-            .into());
+        if !is_repaired_automatically || !is_current || Instant::now() > deadline {
+            return Err(refusal);
         }
         tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
     }
 }
 
-/// Returns the files of the table's storage that the credentials must not read.
-async fn check_current_grants(
+/// Returns the settings with which an engine reads `snapshot`. It reaches the S3 endpoint as it has reached the catalog.
+fn build_storage_properties(
     catalog: &Catalog,
-    principal: &Principal,
-    source: &TableSource,
-    position: &ResolvedPosition,
-) -> Reply<Vec<FileName>> {
-    if principal.can_read_all_tables() || catalog.config.analytics.credential_vending == CredentialVending::None {
-        return Ok(Vec::new());
+    headers: &HeaderMap,
+    token: &Secret,
+    snapshot: SnapshotName,
+) -> Reply<Value> {
+    let store = &catalog.config.object_store;
+    let mut properties = json!({
+        "s3.endpoint": store.endpoint,
+        "s3.region": store.region,
+        "client.region": store.region,
+        "s3.path-style-access": "true",
+    });
+    if catalog.config.analytics.credential_vending == CredentialVending::None {
+        return Ok(properties);
     }
-    let ids = source.list_storage_ids();
-    if let Some(excluded_files) = catalog.grants.list_excluded_files(principal, ids, &position.manifest).await? {
-        return Ok(excluded_files);
-    }
-    let message = format!(
-        "table {:?} or one of its partitions has left the token's grants since position {}; read that position \
-         through the query server",
-        source.descriptor.name, source.watermark
-    );
-    Err(RestError(StatusCode::FORBIDDEN, "ForbiddenException", message))
+    let get_header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    let host = get_header("host").ok_or_else(|| error!(InvalidInput, "the request has no Host header"))?;
+    let uses_tls = catalog.config.tls.is_some() || get_header("x-forwarded-proto") == Some("https");
+    let credentials = EngineCredentials::derive_from_token(token, snapshot);
+    properties["s3.endpoint"] = format!("{}://{host}", if uses_tls { "https" } else { "http" }).into();
+    properties["s3.access-key-id"] = credentials.access_key_id.into();
+    properties["s3.secret-access-key"] = credentials.secret_access_key.into();
+    properties["s3.session-token"] = SESSION_TOKEN.into();
+    Ok(properties)
 }
 
 async fn load_table(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
+    Extension(token): Extension<Secret>,
     Extension(client): Extension<ClientLibrary>,
     Path(path): Path<(String, String, String)>,
     uri: Uri,
+    headers: HeaderMap,
 ) -> Reply {
-    let (namespace, source, excluded_files) = loop {
+    let (namespace, source) = loop {
         let (namespace, source) = resolve_table(&catalog, &principal, client, &path).await?;
         if client == ClientLibrary::ClickHouse {
             check_clickhouse_request(&uri, &source.descriptor, &namespace)?;
         }
-        let excluded_files = check_current_grants(&catalog, &principal, &source, &namespace.position).await?;
         // Without the lease, publishing could unpack a file that the collector has just deleted.
         if catalog.positions.lease_position(&namespace.position).await? {
-            break (namespace, source, excluded_files);
+            break (namespace, source);
         }
     };
-    let (published, scopes) = tokio::try_join!(
-        catalog.publisher.publish_table(&source, namespace.position.manifest.number),
-        catalog.credentials.get_scopes(&source, &excluded_files, principal.can_read_all_tables()),
-    )?;
+    let published = catalog.publisher.publish_table(&source, namespace.position.manifest.number).await?;
     // The object store or the log may have taken seconds.
     namespace.check_freshness(&catalog)?;
+    catalog.snapshots.insert_snapshot(published.snapshot.clone());
+    let properties = build_storage_properties(&catalog, &headers, &token, published.snapshot.name)?;
     let root_uri = get_root_uri(&catalog.config.object_store);
     // For each reference to a table, DuckDB replaces these entries one by one while it reads the manifests. A read that
     // finds none takes another table's entry, so two entries cover the manifests.
-    let manifest_prefix = format!("{}manifest-", scopes[0].key_prefixes[0]);
-    let prefixes = scopes.iter().flat_map(|scope| scope.key_prefixes.iter().map(move |prefix| (prefix, scope)));
+    let metadata_prefix = format!("{ICEBERG_PREFIX}/{}/", source.descriptor.id);
+    let file_prefixes = source.list_storage_ids().into_iter().map(get_table_prefix);
+    let prefixes = [metadata_prefix.clone()].into_iter().chain(file_prefixes).chain([metadata_prefix + "manifest-"]);
     let credentials = prefixes
-        .chain([(&manifest_prefix, &scopes[0])])
         .filter(|_| client.accepts_several_credentials())
-        .map(|(prefix, scope)| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": scope.properties }));
+        .map(|prefix| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": properties }));
     let mut metadata = published.metadata.clone();
     metadata["location"] = metadata["location"].as_str().map(|location| client.encode_location(location)).into();
     Ok(Json(json!({
         "metadata-location": client.encode_location(&published.metadata_location),
         "metadata": metadata,
-        "config": scopes[0].properties,
+        "config": properties,
         "storage-credentials": credentials.collect::<Vec<_>>(),
     })))
 }

@@ -14,8 +14,9 @@ use waterline_types::{Lsn, Result, TableDescriptor, TableId, error};
 
 use super::avro::{Content, FileEntry, SEQUENCE_NUMBER};
 use super::client::ClientLibrary;
-use super::defects::{Defect, DefectFinder, find_type_defect};
+use super::defects::{Defect, DefectFinder, find_type_defect, has_column_values, list_dropped_positions};
 use super::schema::{build_schema, encode_bound};
+use super::snapshot_index::{ACCESS_RULE_PROPERTY, AccessRule, Snapshot};
 
 /// The mean number of files in an Iceberg manifest. A fold rewrites about one manifest of each kind.
 const MEAN_GROUP_SIZE: u64 = 256;
@@ -42,6 +43,7 @@ pub struct TableSource {
 pub struct PublishedTable {
     pub metadata_location: String,
     pub metadata: Json,
+    pub(super) snapshot: Arc<Snapshot>,
 }
 
 /// Holds the ids beside the files, so that finding an unchanged group reads no file's descriptor.
@@ -103,8 +105,13 @@ impl TableSource {
         [self.descriptor.id].into_iter().chain(partition_ids.filter(|&id| id != self.descriptor.id)).collect()
     }
 
-    pub(super) fn list_file_names(&self) -> Vec<FileName> {
-        self.group_files().iter().flat_map(FileGroup::list_files).map(|file| file.name).collect()
+    pub(super) fn build_access_rule(&self) -> AccessRule {
+        let TableDescriptor { database, namespace, name, .. } = self.descriptor.clone();
+        let has_dropped_values = self.partitions.iter().any(|(partition, files)| {
+            let positions = list_dropped_positions(partition);
+            !positions.is_empty() && files.get_data_files().values().any(|file| has_column_values(file, &positions))
+        });
+        AccessRule { database, namespace, name, has_dropped_values }
     }
 
     /// A group ends at a file whose random id says so. So adding or removing a file changes only its own group,
@@ -129,7 +136,7 @@ impl TableSource {
         data_groups.chain(delete_groups.into_iter().map(FileGroup::Deletes)).collect()
     }
 
-    pub(super) fn build_metadata(&self, location: &str, manifest_list: &str) -> Json {
+    pub(super) fn build_metadata(&self, location: &str, manifest_list: &str, rule: &AccessRule) -> Json {
         let schema = &self.schema;
         let has_defaults =
             schema["fields"].as_array().into_iter().flatten().any(|field| field.get("initial-default").is_some());
@@ -161,6 +168,7 @@ impl TableSource {
             "sort-orders": [{ "order-id": 0, "fields": [] }],
             "properties": {
                 "waterline.lsn": self.watermark.to_string(),
+                ACCESS_RULE_PROPERTY: json!(rule).to_string(),
                 // Before Iceberg 1.11, Spark's vectorized reader rejects the delta encodings.
                 "read.parquet.vectorization.enabled": "false",
             },

@@ -30,6 +30,9 @@ pub struct Policy {
     pub page_copy_delay: Option<Duration>,
     /// Of the bucket's current URI.
     pub root_digest: u64,
+    /// The tables and partitions that an analytics user may read. The catalog refuses such a user a file with a dropped
+    /// column's values, so that file is rewritten at once.
+    pub granted_tables: BTreeSet<TableId>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,6 +82,7 @@ impl Policy {
             page_copy_delay: (settings.page_copy_percent > 0)
                 .then(|| Duration::from_millis(settings.fold_interval_ms) * (TIER_FAN_IN as u32 + 2)),
             root_digest: compute_root_digest(root_uri),
+            granted_tables: BTreeSet::new(),
         }
     }
 

@@ -12,7 +12,7 @@ use waterline_columnar::{DataFile, FileInfo, MAX_WHOLE_FILE_BYTES, TableFiles};
 use waterline_types::{Lsn, TableDescriptor, TableId};
 
 use super::{Plan, Policy};
-use crate::catalog::defects::{Defect, DefectFinder};
+use crate::catalog::defects::{Defect, DefectFinder, has_column_values, list_dropped_positions};
 
 /// The rate at which purges rewrite a database whose delay is within the policy's bounds.
 const PURGE_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -47,8 +47,7 @@ struct PurgeRules<'a> {
 
 impl<'a> PurgeRules<'a> {
     fn new(table: &TableDescriptor, files: &'a TableFiles) -> Self {
-        let dropped_positions =
-            (0..table.columns.len()).filter(|&position| table.columns[position].is_dropped).collect();
+        let dropped_positions = list_dropped_positions(table);
         Self { files, dropped_positions, defect_finder: DefectFinder::new(table), is_hidden: table.is_hidden }
     }
 
@@ -59,14 +58,9 @@ impl<'a> PurgeRules<'a> {
     /// Returns whether `file` may have a dropped column, or a row that was deleted at or below `lsn`. Format version 1
     /// does not tell which columns have exceptional values.
     fn has_obsolete_data(&self, file: &DataFile, lsn: Lsn) -> bool {
-        let Some(iceberg_columns) = &file.iceberg_columns else { return true };
-        let has_values = |&position: &usize| {
-            file.statistics.get_column(position).is_some_and(|statistics| {
-                statistics.null_count < file.info.row_count || iceberg_columns[position].has_unrepresentable_values
-            })
-        };
-        self.files.iter_delete_files_for(file.get_id()).any(|deletes| deletes.info.min_lsn <= lsn)
-            || self.dropped_positions.iter().any(has_values)
+        file.iceberg_columns.is_none()
+            || self.files.iter_delete_files_for(file.get_id()).any(|deletes| deletes.info.min_lsn <= lsn)
+            || has_column_values(file, &self.dropped_positions)
     }
 
     /// Returns whether `waterline purge` at `lsn` rewrites `file`.
@@ -86,6 +80,7 @@ pub(super) fn plan_purges(
 ) {
     let first_job_index = plan.jobs.len();
     let rules = PurgeRules::new(table, files);
+    let is_granted = policy.granted_tables.contains(&table.id);
     let now = UNIX_EPOCH + Duration::from_millis(now_unix_ms);
     let is_in_old_pack = |file: &FileInfo| {
         file.pack.is_some_and(|pack| pack.id.get_creation_time() + MAX_PACK_AGE.min(purge_delay) <= now)
@@ -96,6 +91,7 @@ pub(super) fn plan_purges(
         let is_due = is_in_old_pack(&file.info)
             || lacks_page_copies && policy.page_copy_delay.is_some_and(|delay| age >= delay)
             || age >= purge_delay && rules.has_obsolete_data(file, Lsn::MAX)
+            || is_granted && has_column_values(file, &rules.dropped_positions)
             || request_lsn.is_some_and(|lsn| rules.is_purged_on_request(file, lsn))
             || rules.has_defect(file, Defect::is_repaired_automatically);
         if is_due && plan.is_available(&file.info) {

@@ -14,7 +14,7 @@ pub struct ObjectStoreConfig {
     /// The URL of an S3 endpoint.
     #[serde(deserialize_with = "deserialize_endpoint")]
     pub endpoint: String,
-    /// Permits `http://` beyond loopback, for `endpoint` and `analytics.sts_endpoint`.
+    /// Permits `http://` beyond loopback.
     #[serde(default)]
     pub allow_http: bool,
     pub region: String,
@@ -25,8 +25,7 @@ pub struct ObjectStoreConfig {
     /// Authorities that are trusted for the endpoint in addition to the system's.
     pub ca_certificate: Option<PathBuf>,
     pub read_write: CredentialSource,
-    /// The key from which the catalog derives the temporary credentials of analytics engines. It must be
-    /// permanent: AWS limits a session that is derived from another session to one hour.
+    /// The key with which the catalog reads for analytics engines. Defaults to `read_write`.
     pub read_only: Option<AccessKey>,
 }
 

@@ -9,7 +9,6 @@ use bytesize::ByteSize;
 use super::object_store::is_request_url;
 use super::parsing::{list_keys, parse_toml};
 use super::{ClusterConfig, NodeConfig, Role, is_loopback_host, split_address};
-use crate::analytics::{CredentialVending, MAX_SCAN_SECONDS_WITH_STS};
 
 const MIN_SECRET_LENGTH: usize = 16;
 /// A smaller budget is most likely a number without its unit.
@@ -47,12 +46,6 @@ fn check_config(config: &ClusterConfig, directory: &Path) -> Result<(), Mistake>
     check_access_keys(config)?;
     check_object_store(config)?;
     let settings = &config.settings;
-    require(
-        config.analytics.credential_vending != CredentialVending::Sts
-            || settings.max_scan_seconds <= MAX_SCAN_SECONDS_WITH_STS,
-        "settings.max_scan_seconds",
-        format!("vended credentials allow at most {MAX_SCAN_SECONDS_WITH_STS}"),
-    )?;
     for (key, value) in [
         ("fold_interval_ms", settings.fold_interval_ms),
         ("max_staleness_seconds", settings.max_staleness_seconds),
@@ -75,10 +68,7 @@ fn check_config(config: &ClusterConfig, directory: &Path) -> Result<(), Mistake>
 
 fn check_object_store(config: &ClusterConfig) -> Result<(), Mistake> {
     let store = &config.object_store;
-    let sts_endpoint = config.analytics.sts_endpoint.as_ref().map(|url| ("analytics.sts_endpoint", url));
-    for (path, url) in [("object_store.endpoint", &store.endpoint)].into_iter().chain(sts_endpoint) {
-        store.check_url(url).or_else(|message| require(false, path, message))?;
-    }
+    store.check_url(&store.endpoint).or_else(|message| require(false, "object_store.endpoint", message))?;
     let is_bucket_name = !store.bucket.is_empty() && !store.bucket.contains('/');
     require(is_bucket_name, "object_store.bucket", "expected a bucket name; a path belongs in object_store.prefix")?;
     require(!store.region.is_empty(), "object_store.region", "is empty; a store without regions takes \"us-east-1\"")?;
@@ -127,11 +117,6 @@ fn check_access_keys(config: &ClusterConfig) -> Result<(), Mistake> {
         [store.read_write.get_key(), store.read_only.as_ref(), config.analytics.engine_key.as_ref()]
             .map(|key| key.map(|key| &key.access_key_id));
     require(
-        read_only_id.is_some() || config.analytics.credential_vending == CredentialVending::None,
-        "object_store.read_only",
-        "is required unless analytics.credential_vending is \"none\"",
-    )?;
-    require(
         config.iter_nodes(Role::ObjectStore).next().is_none() || read_write_id.and(read_only_id).is_some(),
         "object_store",
         "an object-store node needs access keys in both read_write and read_only",
@@ -144,7 +129,7 @@ fn check_access_keys(config: &ClusterConfig) -> Result<(), Mistake> {
     require(
         read_only_id.is_none() || read_only_id != read_write_id,
         "object_store.read_only.access_key_id",
-        "the credentials of analysts derive from this key, so it must differ from object_store.read_write",
+        "the catalog reads for engines with this key, so it must differ from object_store.read_write",
     )
 }
 
