@@ -34,6 +34,8 @@ enum Command {
     Bench(Forwarded),
     /// Benchmark a cluster from several machines; see `cargo xtask bench-distributed --help`
     BenchDistributed(Forwarded),
+    /// Measure the log alone, with real records and readers; see `cargo xtask bench-log --help`
+    BenchLog(Forwarded),
     /// Measure the cold tier of a running cluster; see `cargo xtask bench-cold-tier --help`
     BenchColdTier(Forwarded),
     /// Time other shapes of work against stock PostgreSQL; see `cargo xtask bench-shapes --help`
@@ -112,6 +114,10 @@ fn main() -> Result<()> {
         Command::Bench(forwarded) => run_python_module(shell, Profile::Release, "bench", &forwarded.arguments),
         Command::BenchDistributed(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.distributed", &forwarded.arguments)
+        }
+        Command::BenchLog(forwarded) => {
+            let options = ["run", "--release", "--package", "waterline-log-bench", "--"];
+            Ok(create_cargo_command(shell).args(options).args(forwarded.arguments).run()?)
         }
         Command::BenchColdTier(forwarded) => {
             build_targets(shell, Profile::Release, &["--example", "cold_tier"])?;
