@@ -25,7 +25,8 @@ without weakening a test. No phase had been timed. All figures below are from a 
 
 The template is taken after the bootstrap script, so it must hold no secret. The password therefore moved into a second script, and both run with settings that
 depend on no node. The cache is off by default, since nothing deletes an old build's template. `initdb` used to hide that nodes report ready slightly before every
-shard has an owner and the singleton roles are active, so the harness now waits for that.
+shard has an owner and the singleton roles are active, so the harness now waits for that. It uses the cache only for the first
+start of a cluster, so tests of restarts keep the default path and its timing.
 
 CI copies the checkout by content and does not share a target directory between clones. Cargo compares modification times, and its fingerprints hold the absolute paths of
 the tools. A copy at a fixed path gives changed files a new time, so no stale artifact can pass.

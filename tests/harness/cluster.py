@@ -19,7 +19,7 @@ import psycopg
 from harness import engines
 from harness.engines import Engine, Row
 from harness.live_files import read_live_files
-from harness.paths import POSTGRES_BIN_DIRECTORY, WATERLINE_BINARY
+from harness.paths import POSTGRES_BIN_DIRECTORY, TEMPLATE_CACHE_VARIABLE, WATERLINE_BINARY
 from harness.polling import wait_until
 from harness.ports import reserve_ports
 
@@ -91,7 +91,11 @@ class Cluster:
         self.run_local("start", *flags, *(f"--set={assignment}" for assignment in format_settings(settings)))
 
     def run_local(self, action: str, *arguments: object) -> str:
-        return run_process(self.binary, "local", action, "--dir", self.directory, *arguments)
+        environment = dict(os.environ)
+        # Only a new cluster uses the cache, so that a restart takes the default path.
+        if TEMPLATE_CACHE_VARIABLE in environment and not self.config_path.exists():
+            environment.setdefault("WATERLINE_TEMPLATE_CACHE", environment[TEMPLATE_CACHE_VARIABLE])
+        return run_process(self.binary, "local", action, "--dir", self.directory, *arguments, environment=environment)
 
     def run_command(self, command: str, *arguments: object) -> str:
         """Runs `waterline COMMAND` against this cluster and returns its standard output."""

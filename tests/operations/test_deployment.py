@@ -140,14 +140,12 @@ def test_reload_starts_added_nodes_and_stops_removed_ones(deployment):
     cluster, machines = deployment
     old_text = cluster.config_path.read_text()
     compactor_text = next(text for text in old_text.split("[[node]]") if '"compactor-0"' in text)
-    cluster.config_path.write_text(
-        old_text + "\n[[node]]" + compactor_text.replace("-0", "-2").replace(HOSTS[0], HOSTS[2])
-    )
+    cluster.replace_config(old_text + "\n[[node]]" + compactor_text.replace("-0", "-2").replace(HOSTS[0], HOSTS[2]))
     machines[2].send_signal(signal.SIGHUP)
     wait_until(lambda: is_healthy(cluster), "the added node")
     pid = cluster.get_node_status("compactor-2")["pid"]
 
-    cluster.config_path.write_text(old_text)
+    cluster.replace_config(old_text)
     machines[2].send_signal(signal.SIGHUP)
     wait_until(lambda: not psutil.pid_exists(pid), "the removed node to exit")
     assert is_healthy(cluster)

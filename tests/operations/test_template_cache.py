@@ -4,8 +4,8 @@ import psycopg
 import pytest
 
 from harness import Cluster, CommandError
-from harness.paths import TEMPLATE_CACHE_VARIABLE
 
+TEMPLATE_CACHE_VARIABLE = "WATERLINE_TEMPLATE_CACHE"
 OPTIONS = {"computes": 1, "page_servers": 1, "log_nodes": 1}
 CATALOG_QUERY = """
     SELECT 'class', oid, relname::text FROM pg_class UNION ALL SELECT 'function', oid, proname FROM pg_proc
@@ -33,6 +33,11 @@ def test_clusters_share_a_template_without_secrets(start_cluster, monkeypatch, t
         assert secret.encode() not in contents
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         second.connect_postgres(password=credentials["postgres_password"])
+
+    second.query("CREATE TABLE orders AS SELECT 1 AS id")
+    second.restart_node("compute-0")
+    assert get_system_identifier(first) == get_system_identifier(second)
+    assert second.query("SELECT id FROM orders") == [(1,)]
 
     copied_catalog = second.query(CATALOG_QUERY)
     monkeypatch.delenv(TEMPLATE_CACHE_VARIABLE)

@@ -10,7 +10,6 @@ import psutil
 import psycopg
 
 from harness import Cluster, wait_until
-from harness.paths import TEMPLATE_CACHE_VARIABLE
 from harness.processes import suspend_processes
 
 NODE_NAME = "compute-0"
@@ -42,8 +41,7 @@ def orphan_suspended_initdb(cluster: Cluster) -> psutil.Process | None:
     return None
 
 
-def test_restart_waits_for_orphaned_initdb(start_cluster, monkeypatch) -> None:
-    monkeypatch.delenv(TEMPLATE_CACHE_VARIABLE)
+def test_restart_waits_for_orphaned_initdb(start_cluster) -> None:
     cluster: Cluster = start_cluster(computes=1)
     initdb = wait_until(lambda: orphan_suspended_initdb(cluster), "a running initdb")
     ready_path = cluster.directory / NODE_NAME / "postgres/waterline.ready"
