@@ -1,7 +1,8 @@
 """Groups and orders the tests for xdist's `--dist=loadgroup --no-loadscope-reorder`, which hands out groups in order.
 
 Each file's groups are spread evenly over the run, so that tests that take several cores do not all run at once. The
-longer a group, the earlier its range ends, so that the workers finish together.
+longer a group, the earlier its range ends, so that the workers finish together. Files marked `timing` come last,
+when the long tests have ended and workers are falling idle.
 """
 
 import itertools
@@ -16,10 +17,11 @@ import pytest
 
 from harness.costs import EXPECTED_COSTS_PATH, get_file_name, read_costs
 
-# For a file that `EXPECTED_COSTS_PATH` lacks.
-DEFAULT_TEST_SECONDS = 5
+# For a file that `EXPECTED_COSTS_PATH` lacks, inside a directory `regressions` and elsewhere.
+DEFAULT_REGRESSION_SECONDS = 15
+DEFAULT_FILE_SECONDS = 120
 # A longer file is split although each part repeats its shared fixtures.
-MAX_GROUP_SECONDS = 300
+MAX_GROUP_SECONDS = 600
 # A group starts at least this many times its duration before the end of the run. Tests of a file differ in duration.
 END_MARGIN_FACTOR = 3
 Test = TypeVar("Test")
@@ -31,6 +33,7 @@ class TimedFile(Generic[Test]):
     tests: list[Test]
     wall_seconds: float
     shares_fixture: bool
+    needs_idle_cores: bool = False
 
     def split_tests(self) -> list[list[Test]]:
         test_count = len(self.tests)
@@ -50,7 +53,7 @@ def plan_groups(files: Sequence[TimedFile[Test]], worker_count: int) -> list[lis
         offset = zlib.crc32(file.name.encode()) / 2**32
         for index, group in enumerate(groups):
             start_seconds = range_seconds * (index + offset) / len(groups) if range_seconds > 0 else range_seconds
-            timed_groups.append((start_seconds, group))
+            timed_groups.append((math.inf if file.needs_idle_cores else start_seconds, group))
     return [group for _, group in sorted(timed_groups, key=lambda timed_group: timed_group[0])]
 
 
@@ -67,8 +70,10 @@ def schedule_items(items: list[pytest.Item], worker_count: int) -> None:
         items_by_file[get_file_name(item.nodeid)].append(item)
     files = []
     for name, tests in items_by_file.items():
-        wall_seconds = costs[name].wall_seconds if name in costs else len(tests) * DEFAULT_TEST_SECONDS
-        files.append(TimedFile(name, tests, wall_seconds, any(map(may_share_fixture, tests))))
+        default_seconds = DEFAULT_REGRESSION_SECONDS if "/regressions/" in name else DEFAULT_FILE_SECONDS
+        wall_seconds = costs[name].wall_seconds if name in costs else default_seconds
+        needs_idle_cores = any(test.get_closest_marker("timing") for test in tests)
+        files.append(TimedFile(name, tests, wall_seconds, any(map(may_share_fixture, tests)), needs_idle_cores))
     items.clear()
     for index, group in enumerate(plan_groups(files, worker_count)):
         for item in group:

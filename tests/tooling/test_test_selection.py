@@ -23,6 +23,11 @@ def test_long_tests_are_spread_over_the_run_and_absent_from_its_end():
     assert indexes[-1] < 700
 
 
+def test_timing_file_comes_last():
+    files = [TimedFile("timing", ["a", "b"], 2, False, needs_idle_cores=True), create_file("other", 50, 1)]
+    assert plan_groups(files, worker_count=2)[-2:] == [["a"], ["b"]]
+
+
 def test_file_with_a_shared_fixture_is_split_only_if_it_is_long():
     short_file, long_file = create_file("short", 7, 1, True), create_file("long", 5, MAX_GROUP_SECONDS / 3, True)
     groups = plan_groups([short_file, long_file], worker_count=1)

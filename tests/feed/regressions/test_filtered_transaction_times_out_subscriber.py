@@ -5,10 +5,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 import psycopg
+import pytest
 from psycopg.conninfo import make_conninfo
 
 from harness.engines import quote_literal
 from harness.stock_postgres import run_stock_postgres
+
+pytestmark = pytest.mark.timing
 
 # Of `wal_receiver_timeout` and `wal_sender_timeout`. Their default of 60 s takes 30 times as many rows.
 TIMEOUT_SECONDS = 2

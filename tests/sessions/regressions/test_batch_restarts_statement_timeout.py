@@ -1,8 +1,12 @@
 """`statement_timeout` must bound a statement in a batch of several that the gateway runs again after a conflict."""
 
+import pytest
+
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
 from sessions.regressions.test_rerun_restarts_statement_timeout import TIMEOUT_SECONDS, measure_statement_seconds
+
+pytestmark = pytest.mark.timing
 
 BATCH = "SELECT settle(2.4); SELECT 1"
 MAX_SECONDS = TIMEOUT_SECONDS + 1.5

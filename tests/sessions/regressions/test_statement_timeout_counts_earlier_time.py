@@ -9,6 +9,8 @@ from harness import Cluster, wire
 from harness.stock_postgres import run_stock_postgres
 from harness.wire import SYNC, WireClient, build_bind, build_execute, build_parse, build_query
 
+pytestmark = pytest.mark.timing
+
 TIMEOUT_SECONDS = 2
 SET_TIMEOUT = f"SET statement_timeout = '{TIMEOUT_SECONDS}s'"
 
