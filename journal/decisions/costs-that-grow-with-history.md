@@ -65,6 +65,35 @@ Folds had the 6 s of retries that suit a waiting statement. If 80% of GETs get 5
 and compactions now retry for 30 s. By itself that took the same test from one restart to none. Writes keep 6 s, so `waterline status` names an outage as soon as before.
 **Cost:** a failure of reads alone is reported after 30 s.
 
+## A delete was rewritten for each few new ones
+
+A data file with more than 8 delete files had its four sparsest merged. Once five of them were large, that rewrote a large one each time.
+The figures are from a port of the planner's rules for deletes: 7,000 data files, 1,200 random deletes in each fold of 3 s, one plan for
+every 8 folds, and jobs that finish at once. The port is optimistic. The real planner, with a plan for every fold, took 19 rewrites after 3 hours
+and 38 after 7 with the old policy, and takes 8.9 after 5.3 hours with the new one. It was not run for longer.
+
+| Policy | Rewrites of a delete after 1 day | After 3 days | Mean delete files for a data file |
+|---|---|---|---|
+| The four sparsest | 23.1 | 48.0 | 6.4 |
+| **The neighbours in density whose merge multiplies the density most** | 12.3 | 21.7 | 6.5 |
+| The same, counting only files of 65,536 rows or more | 6.7 | 10.3 | 8.5 |
+
+The last meets the goal of 15, but a cold read may need every delete file of its data file, and a small table would have up to 21.
+
+## Small files of random keys were not merged
+
+Small files were grouped by the large file that precedes their maximum key. A fold of a few random keys ends anywhere, so each group
+stayed below the 8 files of a merge: 80 folds of 3 orders left 100 index files. One group for the whole table would merge the remainders between
+the large files of increasing keys into files that span them all. Instead, groups whose bounds overlap are joined.
+**Not solved:** folds of a single key do not overlap, so up to 7 of their files may remain for each large file. No key is in more than 12.
+
+## Filters of random keys
+
+An insert probes about 14 filters at 4 TiB, and at 12 bits a key each has 0.5% false positives, so 7% of inserts wait for a GET. Row groups whose keys
+compress to 10 bytes or more now get 20 bits. Readers derive the layout from the size, so the format is unchanged. Dense keys keep 12, since
+their filter would otherwise be several times the keys. **Cost:** one byte for each such key, in the bucket and in the caches.
+Leveled compaction of indexes, which would cut the number of files, is not built.
+
 ## Not done: a cold row in one GET
 
 `page_copy_percent = 100` gives 1.2 GETs, and 141 stored bytes an order instead of 115. The goal for storage is 130, so the default stays.

@@ -151,3 +151,21 @@ fn purge_delay_grows_with_the_database_up_to_28_days() {
         assert_eq!([expected_delay_ms - 1, expected_delay_ms].map(|now| count_jobs(&files, now)), [0, 1]);
     }
 }
+
+#[test]
+fn delete_files_of_similar_size_are_merged_first() {
+    let (table, policy, mut files) = (TableId(20_001), create_policy(), TableFiles::default());
+    let mut data_file = Arc::unwrap_or_clone(build_file(table, FileId(1), 1 << 30));
+    data_file.info.row_count = 1 << 40;
+    files.insert_data_file(Arc::new(data_file.clone()));
+    let row_counts = [1, 50, 5000, 100_000, 300_000, 301_000, 302_000, 1_200_000, 3_900_000];
+    for row_count in row_counts {
+        let name = FileName { table, kind: FileKind::Delete, id: FileId(u128::from(row_count) + 1) };
+        let (info, root_digest) = (FileInfo { name, row_count, ..data_file.info }, Some(policy.root_digest));
+        files.insert_delete_file(Arc::new(DeleteFile { info, targets: vec![(FileId(1), row_count)], root_digest }));
+    }
+    let manifest = Manifest { tables: [(table, Arc::new(files))].into_iter().collect(), ..build_manifest() };
+    let jobs = policy.plan_jobs(&manifest, &BTreeSet::new(), 0);
+    let inputs: Vec<_> = jobs.iter().flat_map(|planned| &planned.job.inputs).map(|id| id.0 as u64 - 1).collect();
+    assert_eq!(inputs, row_counts[..7]);
+}

@@ -12,13 +12,23 @@ use crate::FileId;
 
 /// Gives about 0.5% false positives.
 const BITS_PER_KEY: usize = 12;
+/// Gives about 0.03% false positives. An insert of a random key probes one file of each level, and each false positive
+/// is a GET.
+const BITS_PER_RANDOM_KEY: usize = 20;
+/// Keys that compress to this size, such as UUIDs and hashes, count as random. Their filter adds at most a quarter.
+const MIN_RANDOM_KEY_BYTES: usize = 10;
 const BLOCK_BYTES: usize = 64;
 const PROBE_COUNT: u32 = 7;
 const CHECKSUM_BYTES: usize = 8;
 pub(crate) const MAX_WHOLE_FILTER_BYTES: usize = 128 << 10;
 
+/// Returns the size of the filter of keys that are not random.
 pub(crate) fn get_filter_size(key_count: usize) -> usize {
-    (key_count * BITS_PER_KEY).div_ceil(8 * BLOCK_BYTES).max(1) * BLOCK_BYTES
+    compute_filter_size(key_count, BITS_PER_KEY)
+}
+
+fn compute_filter_size(key_count: usize, bits_per_key: usize) -> usize {
+    (key_count * bits_per_key).div_ceil(8 * BLOCK_BYTES).max(1) * BLOCK_BYTES
 }
 
 /// Returns the byte offset and mask of each bit of `key`. All are in one cache line.
@@ -43,8 +53,8 @@ pub(crate) enum FilterLayout {
 }
 
 impl FilterLayout {
-    fn choose_for<'a>(keys: impl Iterator<Item = &'a [u8]>, key_count: usize) -> Self {
-        if get_filter_size(key_count) <= MAX_WHOLE_FILTER_BYTES {
+    fn choose_for<'a>(keys: impl Iterator<Item = &'a [u8]>, key_count: usize, whole_size: usize) -> Self {
+        if whole_size <= MAX_WHOLE_FILTER_BYTES {
             return Self::Whole;
         }
         let mut key_counts = [0usize; SHARD_COUNT];
@@ -95,13 +105,16 @@ pub(crate) fn check_slice(slice: &[u8], file: FileId, offset: u64, key: &[u8]) -
 pub(crate) fn build_filter<'a>(
     keys: impl Iterator<Item = &'a [u8]> + Clone,
     key_count: usize,
+    key_column_bytes: usize,
     file: FileId,
     offset: u64,
 ) -> (FilterLayout, Vec<u8>) {
-    let layout = FilterLayout::choose_for(keys.clone(), key_count);
-    let slice_size = get_filter_size(key_count / SHARD_COUNT) + CHECKSUM_BYTES;
-    let mut filter =
-        vec![0; if layout == FilterLayout::Whole { get_filter_size(key_count) } else { slice_size * SHARD_COUNT }];
+    let is_random = key_column_bytes >= key_count * MIN_RANDOM_KEY_BYTES;
+    let bits_per_key = if is_random { BITS_PER_RANDOM_KEY } else { BITS_PER_KEY };
+    let whole_size = compute_filter_size(key_count, bits_per_key);
+    let layout = FilterLayout::choose_for(keys.clone(), key_count, whole_size);
+    let slice_size = compute_filter_size(key_count / SHARD_COUNT, bits_per_key) + CHECKSUM_BYTES;
+    let mut filter = vec![0; if layout == FilterLayout::Whole { whole_size } else { slice_size * SHARD_COUNT }];
     for key in keys {
         let bits = layout.find_bits(key, filter.len());
         iter_probes(key, bits.len()).for_each(|(offset, mask)| filter[bits.start + offset] |= mask);
@@ -131,11 +144,17 @@ mod tests {
             let encode_key = |id| KeyBuilder::new().push_int(id % prefix_count, order).push_int(id, order).to_bytes();
             let keys: Vec<_> = (0..100_000 + key_count).map(encode_key).collect();
             let (absent, present) = keys.split_at(100_000);
-            let (layout, filter) = build_filter(present.iter().map(|key| &key[..]), present.len(), FileId(1), 4);
-            assert_eq!(layout, expected_layout);
-            assert!(present.iter().all(|key| layout.may_contain_key(&filter, key)));
-            let false_positive_count = absent.iter().filter(|key| layout.may_contain_key(&filter, key)).count();
-            assert!(false_positive_count < 600, "{false_positive_count} false positives in 100,000");
+            for (key_bytes, max_false_positive_count) in [(1, 600), (16, 50)] {
+                let (keys, key_count) = (present.iter().map(|key| &key[..]), present.len());
+                let (layout, filter) = build_filter(keys, key_count, key_count * key_bytes, FileId(1), 4);
+                assert_eq!(layout, expected_layout);
+                assert!(present.iter().all(|key| layout.may_contain_key(&filter, key)));
+                let false_positive_count = absent.iter().filter(|key| layout.may_contain_key(&filter, key)).count();
+                assert!(
+                    false_positive_count < max_false_positive_count,
+                    "{false_positive_count} false positives in 100,000"
+                );
+            }
         }
     }
 }

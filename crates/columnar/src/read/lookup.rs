@@ -23,7 +23,7 @@ use super::partition_prefetch::spawn_prefetches;
 use super::row_group::{Access, DecodedPages, RowGroupReader, find_key};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
 use crate::format::directory::{Directory, PageId, RowGroup};
-use crate::format::key_filter::{FilterLayout, MAX_WHOLE_FILTER_BYTES, get_filter_size};
+use crate::format::key_filter::{FilterLayout, MAX_WHOLE_FILTER_BYTES};
 use crate::format::schema::HiddenColumn;
 use crate::{DataFile, FileId, Projection, RowLocation, TableFiles};
 
@@ -273,7 +273,9 @@ impl Search<'_> {
         let filter = StoredFilter { reader, file: &file.info, extent, layout: group.filter_layout };
         let keys: Vec<_> = probes.iter().map(|probe| probe.key).collect();
         let table_files = self.view.get_table_files(file.info.name.table);
-        let table_filter_bytes = get_filter_size(table_files.map_or(0, TableFiles::get_live_row_count) as usize);
+        let table_filter_bytes = table_files.map_or(0, TableFiles::get_live_row_count) as f64
+            * f64::from(extent.length)
+            / group.row_count as f64;
         let fits_in_memory = extent.length as usize <= MAX_WHOLE_FILTER_BYTES
             || table_filter_bytes as u64 <= reader.get_index_cache_capacity() / 2;
         let fits_on_disk = group.filter_layout != FilterLayout::Whole && reader.get_disk_cache().is_some();

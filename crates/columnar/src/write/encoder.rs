@@ -299,7 +299,8 @@ impl FileEncoder {
             return Ok(None);
         }
         let keys = group.keys.iter().flat_map(|keys| (0..keys.len()).map(|index| keys.value(index)));
-        let (layout, filter) = build_filter(keys, group.row_count, self.name.id, self.writer.bytes_written() as u64);
+        let (layout, filter) =
+            build_filter(keys, group.row_count, key_column_bytes, self.name.id, self.writer.bytes_written() as u64);
         Ok(Some((layout, self.write_extent(&filter)?)))
     }
 

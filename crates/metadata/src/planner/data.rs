@@ -56,7 +56,7 @@ pub(super) fn plan_data_merges(plan: &mut Plan, files: &TableFiles, target_bytes
     let mut candidates: Vec<Candidate> = files.get_data_files().values().map(|file| to_candidate(file)).collect();
     candidates.sort_by(|left, right| left.file.min_key.cmp(&right.file.min_key));
     for is_rewrite in [false, true] {
-        let (large_files, small_files): (Vec<Candidate>, Vec<Candidate>) = candidates
+        let (large_files, mut small_files): (Vec<Candidate>, Vec<Candidate>) = candidates
             .iter()
             .filter(|candidate| candidate.file.is_rewrite == is_rewrite)
             .partition(|candidate| candidate.get_live_bytes() >= target_bytes / 4);
@@ -66,16 +66,30 @@ pub(super) fn plan_data_merges(plan: &mut Plan, files: &TableFiles, target_bytes
                 add_merge(plan, &[*candidate], 0);
             }
         }
-        // Merging across a large file would give the output bounds that overlap it.
-        let mut neighbors: BTreeMap<usize, Vec<Candidate>> = BTreeMap::new();
-        for candidate in small_files.into_iter().filter(|candidate| plan.is_available(&candidate.file.info)) {
-            let gap_index = large_files.partition_point(|large| large.file.min_key <= candidate.file.max_key);
-            neighbors.entry(gap_index).or_default().push(candidate);
-        }
-        for group in neighbors.into_values() {
+        small_files.retain(|candidate| plan.is_available(&candidate.file.info));
+        for group in group_small_files(&small_files, &large_files) {
             plan_small_merges(plan, group, target_bytes, now_unix_ms);
         }
     }
+}
+
+/// Returns groups with disjoint key ranges, so the limit on a group's files also limits the files that contain one key.
+/// A group spans a large file only if one of its files does, since the output of a merge would overlap that large file.
+/// Both parameters and each group are sorted by minimum key.
+fn group_small_files<'a>(small_files: &[Candidate<'a>], large_files: &[Candidate]) -> Vec<Vec<Candidate<'a>>> {
+    let get_gap_index = |key: &[u8]| large_files.partition_point(|large| *large.file.min_key <= *key);
+    let mut groups: Vec<Vec<Candidate>> = Vec::new();
+    let mut max_key: &[u8] = &[];
+    for &candidate in small_files {
+        let file = candidate.file;
+        let is_neighbor = *file.min_key <= *max_key || get_gap_index(&file.max_key) == get_gap_index(max_key);
+        match groups.last_mut() {
+            Some(group) if is_neighbor => group.push(candidate),
+            _ => groups.push(vec![candidate]),
+        }
+        max_key = max_key.max(&file.max_key);
+    }
+    groups
 }
 
 /// `large_files` is sorted by minimum key.

@@ -2,7 +2,8 @@
 //!
 //! A fold writes one small delete file for all the data files that it touches. Small files are merged in size tiers.
 //! A merge cuts its output between data files, so each further merge yields files with fewer targets and more rows
-//! for each, until a data file has one of its own. A delete is rewritten a logarithmic number of times.
+//! for each, until a data file has one of its own. `journal/decisions/costs-that-grow-with-history.md` has the number
+//! of times that a delete is rewritten.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,6 @@ use super::{MAX_INPUT_COUNT, Plan, TIER_FAN_IN, get_size_tier};
 const FIRST_TIER_ROWS: u64 = 4096;
 /// A data file's delete files are merged when it has more than this many.
 const MAX_FILES_PER_TARGET: usize = 8;
-const MIN_TARGET_FAN_IN: usize = 4;
 
 /// Reserves the key delete files and their targets. A conversion fails until its targets are repaired, so each file has
 /// a job of its own, and the jobs for one set of targets are limited.
@@ -70,7 +70,8 @@ fn plan_small_merges(plan: &mut Plan, files: &TableFiles, is_selected: impl Fn(&
     }
 }
 
-/// Merges the sparsest of one data file's delete files, and each denser one that at most doubles the density.
+/// Merges those of one data file's delete files that are most alike in deletes per target. Merging the sparsest ones
+/// instead would rewrite the same large file for each few new ones.
 fn plan_target_merge(plan: &mut Plan, mut delete_files: Vec<&DeleteFile>) {
     let get_density = |file: &DeleteFile| file.info.row_count / file.targets.len() as u64;
     delete_files.retain(|file| plan.is_available(&file.info));
@@ -78,16 +79,20 @@ fn plan_target_merge(plan: &mut Plan, mut delete_files: Vec<&DeleteFile>) {
         return;
     }
     delete_files.sort_by_key(|file| get_density(file));
-    let (mut input_count, mut density, mut row_count) = (0, 0, 0);
-    for file in delete_files.iter().take(MAX_INPUT_COUNT) {
-        row_count += file.info.row_count;
-        if row_count > MAX_DELETES_IN_MEMORY || (input_count >= MIN_TARGET_FAN_IN && get_density(file) > density) {
-            break;
+    // The output's density over that of the densest input.
+    let (mut best_growth, mut best_range) = (1.0, None);
+    for start in 0..delete_files.len() {
+        let (mut density, mut row_count) = (0, 0);
+        for (index, file) in delete_files.iter().enumerate().skip(start).take(MAX_INPUT_COUNT) {
+            (density, row_count) = (density + get_density(file), row_count + file.info.row_count);
+            let growth = density as f64 / get_density(file) as f64;
+            if row_count <= MAX_DELETES_IN_MEMORY && growth > best_growth {
+                (best_growth, best_range) = (growth, Some(start..=index));
+            }
         }
-        (input_count, density) = (input_count + 1, density + get_density(file));
     }
-    if input_count > 1 {
-        add_merge(plan, &delete_files[..input_count]);
+    if let Some(range) = best_range {
+        add_merge(plan, &delete_files[range]);
     }
 }
 
