@@ -70,6 +70,7 @@ MISTAKES = [
     ("= 1000", '= "1s"', "line 14, settings.fold_interval_ms: invalid type"),
     ("= 1000", "=\u00a01000", "replace the line's U+00A0 with a plain space"),
     ("= 1000", "= 0", "line 14, settings.fold_interval_ms: must be greater than 0"),
+    ("fold_interval_ms = 1000", 'target_file_size = "157GiB"', "line 14, settings.target_file_size: must be at most"),
     ("\nbucket =", '\nprefix = "a*"\nbucket =', "object_store.prefix: *, ? and $ are special"),
     (f'"{SECRET}-1"', f'"{SECRET}-1', "line 2"),
     (f"{SECRET}-3", f"{SECRET}-1", "line 4, credentials.analytics_token: must differ"),

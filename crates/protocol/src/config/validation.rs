@@ -13,6 +13,8 @@ use super::{ClusterConfig, NodeConfig, Role, is_loopback_host, split_address};
 const MIN_SECRET_LENGTH: usize = 16;
 /// A smaller budget is most likely a number without its unit.
 const MIN_BUDGET: ByteSize = ByteSize::mib(1);
+/// An upload has at most 10,000 parts of 16 MiB, which is 156.25 GiB. A file may exceed its target, so this leaves a margin.
+const MAX_TARGET_FILE_SIZE: ByteSize = ByteSize::gib(128);
 
 /// A key's path, such as `node[2].address`, and what is wrong with its value.
 type Mistake = (String, String);
@@ -55,6 +57,11 @@ fn check_config(config: &ClusterConfig, directory: &Path) -> Result<(), Mistake>
     ] {
         require(value > 0, &format!("settings.{key}"), "must be greater than 0")?;
     }
+    require(
+        settings.target_file_size <= MAX_TARGET_FILE_SIZE,
+        "settings.target_file_size",
+        format!("must be at most {MAX_TARGET_FILE_SIZE}, because an upload to S3 has at most 10,000 parts"),
+    )?;
     for (index, node) in config.nodes.iter().enumerate() {
         check_node(config, node, &config.nodes[..index])
             .map_err(|(key, message)| (format!("node[{index}].{key}"), message))?;
