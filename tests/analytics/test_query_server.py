@@ -105,7 +105,8 @@ def test_eviction_drops_cached_pages(cluster: Cluster) -> None:
 def test_statement_outlasts_a_stalled_object_store(cluster: Cluster) -> None:
     cluster.query("CREATE TABLE stalled AS SELECT generate_series(1, 1000) AS value")
     cluster.tier(evict=True)
-    rule = {"action": "hang", "key_contains": ".parquet", "methods": ["GET"], "count": 2}
+    # Two attempts stall, each with its hedged request.
+    rule = {"action": "hang", "key_contains": ".parquet", "methods": ["GET"], "count": 4}
     cluster.set_object_store_faults({"rules": [rule]})
     try:
         assert cluster.query("SELECT sum(value) FROM stalled", "query-server") == [(500500,)]

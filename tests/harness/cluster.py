@@ -7,6 +7,7 @@ import ssl
 import subprocess
 import tomllib
 import urllib.request
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -240,18 +241,25 @@ class Cluster:
     # The local object store
 
     def list_objects(self, pattern: str = "*") -> list[Path]:
-        return list(read_live_files(self.directory / "object-store/objects", Path.stat, f"**/{pattern}"))
+        directories = [self.directory / node_name / "objects" for node_name in self.get_node_names("object-store")]
+        return [path for directory in directories for path in read_live_files(directory, Path.stat, f"**/{pattern}")]
 
     def set_object_store_faults(self, faults: Mapping[str, object]) -> None:
-        """Replaces the injected faults, for example with `{"rules": [{"action": "fail"}]}`. `{}` clears them."""
-        self.send_object_store_request("/_faults", faults)
+        """Replaces each node's faults, for example with `{"rules": [{"action": "fail"}]}`. `{}` clears them."""
+        for node_name in self.get_node_names("object-store"):
+            self.send_object_store_request("/_faults", faults, node_name)
 
     def get_object_store_statistics(self) -> Any:
-        return json.loads(self.send_object_store_request("/_statistics"))
+        """Returns the sums over the store's nodes."""
+        totals: dict[str, Counter[str]] = {}
+        for node_name in self.get_node_names("object-store"):
+            for method, counts in json.loads(self.send_object_store_request("/_statistics", None, node_name)).items():
+                totals.setdefault(method, Counter()).update(counts)
+        return totals
 
-    def send_object_store_request(self, path: str, body: object = None) -> str:
+    def send_object_store_request(self, path: str, body: object = None, node_name: str = "object-store") -> str:
         secret = self.get_config()["object_store"]["read_write"]["secret_access_key"]
-        return self.send_request(self.get_node_config("object-store")["address"], path, secret, body)
+        return self.send_request(self.get_node_config(node_name)["address"], path, secret, body)
 
     # Clients
 

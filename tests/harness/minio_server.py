@@ -33,7 +33,7 @@ class MinioCluster(Cluster):
         paths = (Path(path) for path, _, file_names in os.walk(self.object_directory) if "xl.meta" in file_names)
         return sorted(path for path in paths if path.match(pattern))
 
-    def send_object_store_request(self, path: str, body: object = None) -> str:
+    def send_object_store_request(self, path: str, body: object = None, node_name: str = "") -> str:
         pytest.skip(f"MinIO has no {path}")
 
 

@@ -32,7 +32,7 @@ pub fn create_base_config() -> Table {
 }
 
 pub fn get_node_name(role: Role, index: usize) -> String {
-    if role == Role::ObjectStore { role.to_string() } else { format!("{role}-{index}") }
+    if role == Role::ObjectStore && index == 0 { role.to_string() } else { format!("{role}-{index}") }
 }
 
 /// Atomically and durably replaces a file that holds secrets.

@@ -9,7 +9,6 @@ mod decoder_panics;
 mod file;
 mod format;
 mod interval_tree;
-mod listing;
 pub mod manifest;
 mod outage;
 pub mod postgres_catalog;
@@ -19,7 +18,10 @@ mod store;
 mod table_files;
 mod write;
 
-pub use bucket::{convert_store_error, create_client_options, get_root_uri, open_object_store};
+pub use bucket::{
+    ServerCopier, compute_owner_index, convert_store_error, create_client_options, get_root_uri, open_object_store,
+    parse_object_key,
+};
 pub use decoder_panics::is_catching_decoder_panic;
 pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, IcebergColumn,

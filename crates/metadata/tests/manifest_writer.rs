@@ -34,6 +34,7 @@ impl Fixture {
             read_only_key: build_key("reader"),
             restricted_key: None,
             latency_ms: 0,
+            topology: Default::default(),
         });
         let (server, listener) = (server.unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
         let endpoint = format!("http://{}", listener.local_addr().unwrap());

@@ -104,10 +104,15 @@ impl ColdReader {
         let get_counter = metrics::counter!("waterline_pageserver_cold_gets_total");
         let counted_read = GET_COUNTER.scope(get_counter, self.read_column_files(read, reserve_memory));
         let timed_read = async {
-            tokio::time::timeout(timeout, counted_read).await.map_err(|_| {
-                metrics::counter!("waterline_pageserver_cold_read_timeouts_total").increment(1);
-                error!(ObjectStore, "the object store did not answer a read of table {} within {timeout:?}", read.table)
-            })?
+            self.column_store.get_reader().wait_for_store(timeout, std::pin::pin!(counted_read)).await.ok_or_else(
+                || {
+                    metrics::counter!("waterline_pageserver_cold_read_timeouts_total").increment(1);
+                    error!(
+                        ObjectStore,
+                        "the object store did not answer a read of table {} within {timeout:?}", read.table
+                    )
+                },
+            )?
         };
         let rows = self.column_store.get_outage_limit().run_read(timed_read).await?;
         metrics::histogram!("waterline_pageserver_cold_read_seconds").record(start.elapsed());

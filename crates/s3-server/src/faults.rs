@@ -1,6 +1,8 @@
 //! Injected latency and failures, which tests replace at run time through `PUT /_faults`.
 
-use std::time::Duration;
+use std::collections::HashMap;
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +39,10 @@ impl Latency {
 pub enum FaultAction {
     /// Answers 503 without executing the request.
     Fail,
+    /// Answers 503 `SlowDown` without executing the request.
+    SlowDown,
+    /// Answers 400 `RequestTimeout` without executing the request, as S3 does if a body stalls.
+    RequestTimeout,
     /// Answers nothing until the rules are replaced, then closes the connection.
     Hang,
     /// Executes the request and closes the connection without a reply.
@@ -66,6 +72,16 @@ pub struct FaultRule {
     pub delay_ms: u64,
 }
 
+/// Requests a second for each prefix, which is a key up to its last slash. One second's requests may come at once. Each
+/// node of the store enforces an equal share.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RateLimit {
+    /// GET and HEAD.
+    pub reads_per_second: Option<NonZeroU32>,
+    pub writes_per_second: Option<NonZeroU32>,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
@@ -73,10 +89,33 @@ pub struct Faults {
     pub latency: Option<Latency>,
     /// The first rule that matches a request applies.
     pub rules: Vec<FaultRule>,
+    /// Applies before the rules. An excess request gets 503 `SlowDown`.
+    pub rate_limit: RateLimit,
+    /// When each token bucket is full again, by prefix and by whether it counts reads.
+    #[serde(skip)]
+    refill_times: HashMap<(String, bool), Instant>,
 }
 
 impl Faults {
-    pub fn draw_fault(&mut self, method: &str, path: &str) -> Option<(FaultAction, Duration)> {
+    fn try_take_token(&mut self, method: &str, path: &str, node_count: usize) -> bool {
+        let is_read = matches!(method, "GET" | "HEAD");
+        let RateLimit { reads_per_second, writes_per_second } = self.rate_limit;
+        let Some(rate) = (if is_read { reads_per_second } else { writes_per_second }) else { return true };
+        let (prefix, now) = (path.rsplit_once('/').map_or("", |(prefix, _)| prefix), Instant::now());
+        let refill_time = self.refill_times.entry((prefix.to_owned(), is_read)).or_insert(now);
+        let interval = Duration::from_secs(node_count as u64) / rate.get();
+        let next_time = now.max(*refill_time) + interval;
+        let has_token = next_time <= now + interval.max(Duration::from_secs(1));
+        if has_token {
+            *refill_time = next_time;
+        }
+        has_token
+    }
+
+    pub fn draw_fault(&mut self, method: &str, path: &str, node_count: usize) -> Option<(FaultAction, Duration)> {
+        if !self.try_take_token(method, path, node_count) {
+            return Some((FaultAction::SlowDown, Duration::ZERO));
+        }
         let rule = self.rules.iter_mut().find(|rule| {
             rule.count != Some(0)
                 && (rule.methods.is_empty() || rule.methods.iter().any(|name| name.eq_ignore_ascii_case(method)))

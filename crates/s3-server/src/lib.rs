@@ -1,13 +1,19 @@
 //! The local object store: one bucket behind the S3 protocol, with atomic and durable conditional puts, and with
 //! latency and faults that tests inject. The other roles reach it only as they would reach S3.
+//!
+//! It may have several nodes. Each key has one owner, which alone stores it, and to which the others forward its requests.
 
 mod access;
 mod body;
+mod bucket;
 mod checksums;
 mod faults;
+mod listing;
 mod manifest_check;
+mod membership;
 mod multipart;
 mod operations;
+mod peers;
 mod reserve;
 mod server;
 mod sessions;
@@ -15,11 +21,14 @@ mod storage;
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use waterline_columnar::{ICEBERG_PREFIX, SYSTEM_TABLES_PREFIX, TABLES_PREFIX};
 use waterline_protocol::NodeContext;
+use waterline_protocol::config::TlsConfig;
 use waterline_protocol::transport::StreamListener;
 
 pub use faults::{FaultAction, FaultRule, Faults, Latency};
+pub use peers::{StoreNode, Topology};
 pub use server::Server;
 
 #[derive(Clone)]
@@ -45,6 +54,7 @@ pub struct ServerOptions {
     pub restricted_key: Option<RestrictedKey>,
     /// Added to every request; see [`Latency::with_default_tail`].
     pub latency_ms: u64,
+    pub topology: Topology,
 }
 
 /// Serves the bucket of the cluster's configuration, with TLS if its endpoint is an `https` URL.
@@ -63,6 +73,7 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
     });
     let (read_write_key, read_only_key) =
         store.read_write.get_key().zip(store.read_only.as_ref()).expect("a valid configuration has both access keys");
+    let tls = context.config.tls.as_ref().filter(|_| store.endpoint.starts_with("https://"));
     let server = Server::open(ServerOptions {
         data_directory: context.node.data_directory.clone(),
         bucket: store.bucket.clone(),
@@ -70,13 +81,34 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
         read_only_key: convert_key(read_only_key),
         restricted_key,
         latency_ms: context.node.injected_latency_ms,
+        topology: build_topology(&context, tls)?,
     })?;
-    let tls = context.config.tls.as_ref().filter(|_| store.endpoint.starts_with("https://"));
     tokio::runtime::Runtime::new()?.block_on(async {
-        server.storage.add_missing_digests().await?;
+        server.bucket.storage.add_missing_digests().await?;
         let listener = StreamListener::bind(context.node.get_listen_address(), tls, "http/1.1").await?;
+        let serving_task = tokio::spawn(server.clone().serve_streams(listener));
+        let report_wait = |reason| {
+            context.status.lock().problem = Some(format!("a new disk waits for all nodes of the store: {reason}"))
+        };
+        server.join_store(report_wait).await?;
+        context.status.lock().problem = None;
         context.status.lock().is_ready = true;
-        server.serve_streams(listener).await;
-        Ok(())
+        Ok(serving_task.await?)
+    })
+}
+
+fn build_topology(context: &NodeContext, tls: Option<&TlsConfig>) -> anyhow::Result<Topology> {
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let nodes = context.config.list_store_nodes();
+    let read_certificates = |tls: &TlsConfig| {
+        std::fs::read(&tls.ca_certificate).with_context(|| format!("cannot read {}", tls.ca_certificate.display()))
+    };
+    Ok(Topology {
+        own_index: nodes.iter().position(|node| node.name == context.node.name).expect("the node has this role"),
+        nodes: nodes
+            .iter()
+            .map(|node| StoreNode { name: node.name.to_string(), url: format!("{scheme}://{}", node.address) })
+            .collect(),
+        ca_certificates: tls.map(read_certificates).transpose()?.unwrap_or_default(),
     })
 }

@@ -7,16 +7,18 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::body::{receive_body, run_blocking, send_range};
+use crate::bucket::Bucket;
 use crate::faults::FaultAction;
+use crate::listing::ListingRequest;
 use crate::multipart::Uploads;
-use crate::storage::{Storage, WriteCondition, convert_io_error};
+use crate::storage::{WriteCondition, convert_io_error};
 
 /// S3's limit for a listing page and for a batch delete.
 const MAX_KEYS_PER_REQUEST: i32 = 1000;
 const ESCAPED_IN_LISTING: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
 pub struct Operations {
-    pub storage: Arc<Storage>,
+    pub bucket: Bucket,
     pub uploads: Arc<Uploads>,
     /// Reads with this key are not checked. Waterline's roles verify what they read, and must tell damage from an outage.
     pub read_write_key_id: String,
@@ -37,16 +39,31 @@ impl S3 for Operations {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let PutObjectInput { key, body, if_match, if_none_match, .. } = request.input;
         let if_none_match = if_none_match.filter(|_| request.extensions.get() != Some(&FaultAction::IgnoreCondition));
-        let staged = receive_body(&self.storage, &key, body).await?;
-        let (storage, condition) = (self.storage.clone(), WriteCondition { if_match, if_none_match });
+        let staged = receive_body(&self.bucket.storage, &key, body).await?;
+        let (storage, condition) = (self.bucket.storage.clone(), WriteCondition { if_match, if_none_match });
         let version = run_blocking(move || storage.commit_object(&key, staged, &condition)).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(version.to_etag()), ..Default::default() }))
+    }
+
+    /// Only the read-write key may copy, so the source is not checked, like that key's other reads.
+    async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
+        let CopyObjectInput { bucket, key, copy_source, .. } = request.input;
+        let source_key = match copy_source {
+            CopySource::Bucket { bucket: source_bucket, key, version_id: None } if *source_bucket == bucket => key,
+            _ => return Err(s3_error!(NoSuchBucket, "the copy source must be a current object of this bucket")),
+        };
+        let body = self.bucket.read_object(&source_key).await?;
+        let (staged, storage) =
+            (receive_body(&self.bucket.storage, &key, Some(body)).await?, self.bucket.storage.clone());
+        let version = run_blocking(move || storage.commit_object(&key, staged, &WriteCondition::default())).await?;
+        let result = CopyObjectResult { e_tag: Some(version.to_etag()), ..Default::default() };
+        Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         let input = request.input;
         let is_checked = request.credentials.is_none_or(|credentials| credentials.access_key != self.read_write_key_id);
-        let (object, version) = self.storage.open_reader(&input.key, is_checked)?;
+        let (object, version) = self.bucket.storage.open_reader(&input.key, is_checked)?;
         if input.if_match.is_some_and(|condition| !version.matches_condition(&condition)) {
             return Err(s3_error!(PreconditionFailed, "If-Match differs from the object's ETag"));
         }
@@ -69,7 +86,7 @@ impl S3 for Operations {
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
-        let (_, version) = self.storage.open_object(&request.input.key)?;
+        let (_, version) = self.bucket.storage.open_object(&request.input.key)?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(version.size_bytes as i64),
             accept_ranges: Some("bytes".to_owned()),
@@ -80,7 +97,7 @@ impl S3 for Operations {
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Reply<DeleteObjectOutput> {
-        let storage = self.storage.clone();
+        let storage = self.bucket.storage.clone();
         run_blocking(move || storage.delete_object(&request.input.key)).await?;
         Ok(S3Response::new(DeleteObjectOutput::default()))
     }
@@ -90,13 +107,9 @@ impl S3 for Operations {
         if objects.len() > MAX_KEYS_PER_REQUEST as usize {
             return Err(s3_error!(MalformedXML, "a batch delete takes at most {MAX_KEYS_PER_REQUEST} keys"));
         }
-        let storage = self.storage.clone();
-        let delete_object = move |object: ObjectIdentifier| {
-            storage.delete_object(&object.key)?;
-            Ok(DeletedObject { key: Some(object.key), ..Default::default() })
-        };
-        let deleted: Vec<_> = run_blocking(move || objects.into_iter().map(delete_object).collect()).await?;
-        let deleted = (quiet != Some(true)).then_some(deleted);
+        self.bucket.delete_objects(objects.iter().map(|object| object.key.clone())).await?;
+        let deleted = objects.into_iter().map(|object| DeletedObject { key: Some(object.key), ..Default::default() });
+        let deleted = (quiet != Some(true)).then(|| deleted.collect());
         Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
     }
 
@@ -107,32 +120,41 @@ impl S3 for Operations {
             Some(token) => percent_encoding::percent_decode_str(token).decode_utf8_lossy().into_owned(),
             None => input.start_after.clone().unwrap_or_default(),
         };
-        let prefix = input.prefix.as_deref().unwrap_or_default();
-        let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
-        let page = self.storage.list_objects(prefix, delimiter, &start_after, max_keys as usize);
+        let listing = ListingRequest {
+            prefix: input.prefix.clone().unwrap_or_default(),
+            delimiter: input.delimiter.clone().filter(|delimiter| !delimiter.is_empty()),
+            start_after,
+            limit: max_keys as usize,
+        };
+        let page = self.bucket.list_objects(&listing).await?;
         let escape = |text: String| utf8_percent_encode(&text, ESCAPED_IN_LISTING).to_string();
         let encode = |text: String| if input.encoding_type.is_some() { escape(text) } else { text };
-        let key_count = page.objects.len() + page.common_prefixes.len();
-        let objects = page.objects.into_iter().map(|(key, version)| Object {
-            key: Some(encode(key)),
-            size: Some(version.size_bytes as i64),
-            e_tag: Some(version.to_etag()),
-            last_modified: Some(version.modified_at.into()),
-            ..Default::default()
-        });
-        let prefixes = page.common_prefixes.into_iter().map(|prefix| CommonPrefix { prefix: Some(encode(prefix)) });
+        let (key_count, next_cursor) = (page.entries.len(), listing.get_next_cursor(&page));
+        let (mut objects, mut prefixes) = (Vec::new(), Vec::new());
+        for (name, version) in page.entries {
+            match version {
+                Some(version) => objects.push(Object {
+                    key: Some(encode(name)),
+                    size: Some(version.size_bytes as i64),
+                    e_tag: Some(version.to_etag()),
+                    last_modified: Some(version.modified_at.into()),
+                    ..Default::default()
+                }),
+                None => prefixes.push(CommonPrefix { prefix: Some(encode(name)) }),
+            }
+        }
         Ok(S3Response::new(ListObjectsV2Output {
-            contents: Some(objects.collect()),
-            common_prefixes: Some(prefixes.collect()),
+            contents: Some(objects),
+            common_prefixes: Some(prefixes),
             name: Some(input.bucket),
             prefix: input.prefix.map(encode),
             delimiter: input.delimiter.map(encode),
             start_after: input.start_after.map(encode),
             max_keys: Some(max_keys),
             key_count: Some(key_count as i32),
-            is_truncated: Some(page.next_start_after.is_some()),
+            is_truncated: Some(page.is_truncated),
             continuation_token: input.continuation_token,
-            next_continuation_token: page.next_start_after.map(escape),
+            next_continuation_token: next_cursor.map(escape),
             encoding_type: input.encoding_type,
             ..Default::default()
         }))
@@ -150,7 +172,7 @@ impl S3 for Operations {
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
         let UploadPartInput { key, body, upload_id, part_number, .. } = request.input;
-        let staged = receive_body(&self.storage, &key, body).await?;
+        let staged = receive_body(&self.bucket.storage, &key, body).await?;
         let uploads = self.uploads.clone();
         let etag = run_blocking(move || uploads.add_part(&upload_id, &key, part_number, staged)).await?;
         Ok(S3Response::new(UploadPartOutput { e_tag: Some(etag), ..Default::default() }))
@@ -163,7 +185,7 @@ impl S3 for Operations {
         let input = request.input;
         let parts = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
         let condition = WriteCondition { if_match: input.if_match, if_none_match: input.if_none_match };
-        let (storage, uploads, key) = (self.storage.clone(), self.uploads.clone(), input.key.clone());
+        let (storage, uploads, key) = (self.bucket.storage.clone(), self.uploads.clone(), input.key.clone());
         let complete = move || uploads.complete_upload(&storage, &input.upload_id, &key, &parts, &condition);
         Ok(S3Response::new(CompleteMultipartUploadOutput {
             e_tag: Some(run_blocking(complete).await?.to_etag()),

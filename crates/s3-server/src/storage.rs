@@ -8,24 +8,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use s3s::dto::{ETag, ETagCondition};
 use s3s::{S3Error, S3Result, s3_error};
+use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::checksums::{BlockChecksums, ObjectReader, add_missing_digest, has_digest, remove_checksums_durably};
+use crate::listing::{ListingPage, ListingRequest};
 use crate::manifest_check::find_damaged_keys;
+use crate::peers::Topology;
 use crate::reserve::Reserve;
 
 const STAGING_PREFIX: &str = ".tmp";
 const KEY_LOCK_COUNT: usize = 1024;
 const MAX_KEY_SEGMENT_BYTES: usize = 255;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectVersion {
     pub size_bytes: u64,
     pub modified_at: SystemTime,
@@ -72,15 +74,8 @@ impl WriteCondition {
     }
 }
 
-#[derive(Default)]
-pub struct ListingPage {
-    pub objects: Vec<(String, ObjectVersion)>,
-    pub common_prefixes: Vec<String>,
-    /// Set if the listing is truncated: the `start_after` of the next page.
-    pub next_start_after: Option<String>,
-}
-
 pub struct Storage {
+    topology: Topology,
     bucket_directory: PathBuf,
     checksum_directory: PathBuf,
     staging_directory: PathBuf,
@@ -96,7 +91,7 @@ pub struct Storage {
 }
 
 impl Storage {
-    pub fn open(data_directory: &Path, bucket: &str) -> io::Result<Self> {
+    pub fn open(data_directory: &Path, bucket: &str, topology: Topology) -> io::Result<Self> {
         let bucket_directory = data_directory.join("objects").join(bucket);
         create_directory_durably(&bucket_directory)?;
         let process_lock = File::open(&bucket_directory)?;
@@ -115,6 +110,7 @@ impl Storage {
         let mut index = BTreeMap::new();
         index_directory(&bucket_directory, "", &mut index)?;
         Ok(Self {
+            topology,
             bucket_directory,
             checksum_directory,
             staging_directory,
@@ -168,6 +164,7 @@ impl Storage {
         staged: NamedTempFile,
         condition: &WriteCondition,
     ) -> S3Result<ObjectVersion> {
+        self.check_ownership(key)?;
         let path = self.resolve_path(key)?;
         let directory = path.parent().expect("an object path is below the bucket directory");
         let checksums = BlockChecksums::compute_for(staged.as_file()).map_err(convert_io_error)?;
@@ -228,6 +225,7 @@ impl Storage {
     }
 
     pub fn open_object(&self, key: &str) -> S3Result<(File, ObjectVersion)> {
+        self.check_ownership(key)?;
         let indexed = self.index.read().get(key).copied().ok_or_else(|| s3_error!(NoSuchKey))?;
         let open_file = || {
             let file = File::open(self.bucket_directory.join(key))?;
@@ -250,6 +248,7 @@ impl Storage {
 
     /// Deleting a missing key succeeds, as in S3. Blocks on the disk.
     pub fn delete_object(&self, key: &str) -> S3Result<()> {
+        self.check_ownership(key)?;
         let _key_guard = self.lock_key(key);
         if !self.index.read().contains_key(key) {
             return Ok(());
@@ -264,28 +263,21 @@ impl Storage {
         File::open(directory).and_then(|directory| directory.sync_all()).map_err(convert_io_error)
     }
 
-    pub fn list_objects(&self, prefix: &str, delimiter: Option<&str>, start_after: &str, limit: usize) -> ListingPage {
-        let index = self.index.read();
-        let mut page = ListingPage::default();
-        let mut cursor = start_after.to_owned();
-        loop {
-            let lower = if *cursor < *prefix { Bound::Included(prefix) } else { Bound::Excluded(&*cursor) };
-            let next = index.range::<str, _>((lower, Bound::Unbounded)).next();
-            let Some((key, version)) = next.filter(|(key, _)| key.starts_with(prefix)) else { return page };
-            if page.objects.len() + page.common_prefixes.len() == limit {
-                page.next_start_after = Some(cursor);
-                return page;
+    pub fn list_objects(&self, request: &ListingRequest) -> ListingPage {
+        request.list_index(&self.index.read())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.read().is_empty()
+    }
+
+    /// Every access to a key passes through this, so only its owner stores it or reports it as absent.
+    fn check_ownership(&self, key: &str) -> S3Result<()> {
+        match self.topology.find_remote_owner(key) {
+            Some(index) => {
+                Err(s3_error!(InvalidRequest, "{key} belongs to the node {}", self.topology.nodes[index].name))
             }
-            let common_prefix_length = delimiter
-                .and_then(|delimiter| Some(prefix.len() + key[prefix.len()..].find(delimiter)? + delimiter.len()));
-            if let Some(length) = common_prefix_length {
-                page.common_prefixes.push(key[..length].to_owned());
-                // Sorts after every key with this common prefix, since `resolve_path` refuses the character.
-                cursor = format!("{}{}", &key[..length], char::MAX);
-            } else {
-                page.objects.push((key.clone(), *version));
-                cursor.clone_from(key);
-            }
+            None => Ok(()),
         }
     }
 

@@ -8,7 +8,8 @@ from harness.sessions import get_summary, open_sessions
 BARRIER_QUERY = (
     "SELECT 1 FROM pg_locks WHERE locktype = 'virtualxid' AND NOT granted AND {} = ANY (pg_blocking_pids(pid))"
 )
-READ_DELAY = {"action": "delay_reply", "methods": ["GET"], "key_contains": "/data/", "delay_ms": 3000, "count": 1}
+# The count includes the read's hedged request.
+READ_DELAY = {"action": "delay_reply", "methods": ["GET"], "key_contains": "/data/", "delay_ms": 3000, "count": 2}
 
 
 def test_build_waits_for_deferred_commit(cluster: Cluster) -> None:

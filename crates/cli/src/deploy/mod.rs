@@ -63,9 +63,9 @@ pub struct CreateArguments {
     /// Accept an http:// endpoint on another machine, to which every row travels unencrypted
     #[arg(long, requires = "endpoint")]
     allow_http: bool,
-    /// Instead of an S3 service, run the built-in one on this machine. It is not replicated, so it suits trials only
-    #[arg(long, value_name = "HOST", conflicts_with = "endpoint")]
-    object_store_host: Option<String>,
+    /// Instead of an S3 service, run the built-in one on these machines. It is not replicated, so it suits trials only
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...", conflicts_with = "endpoint")]
+    object_store_host: Vec<String>,
     #[arg(long)]
     region: Option<String>,
     #[arg(long)]
@@ -122,10 +122,12 @@ fn create_config(arguments: &CreateArguments) -> Result<()> {
     if arguments.allow_http {
         store.as_table_mut().expect("a section").insert("allow_http".into(), true.into());
     }
-    if let Some(host) = &arguments.object_store_host {
+    if let Some(host) = arguments.object_store_host.first() {
         store["endpoint"] = format!("https://{}", format_address(host, OBJECT_STORE_PORT)).into();
         store.as_table_mut().expect("a section").insert("ca_certificate".into(), CA_CERTIFICATE_PATH.into());
-        nodes.push(create_node(Role::ObjectStore, 0, host, OBJECT_STORE_PORT, &arguments.data_directory));
+        for (index, host) in arguments.object_store_host.iter().enumerate() {
+            nodes.push(create_node(Role::ObjectStore, index, host, OBJECT_STORE_PORT, &arguments.data_directory));
+        }
     } else {
         for key in ["read_write", "read_only"] {
             let placeholder = format!("{PLACEHOLDER_PREFIX}{}_KEY", key.to_uppercase());
@@ -146,7 +148,7 @@ fn create_config(arguments: &CreateArguments) -> Result<()> {
     let directory = std::path::absolute(path)?.with_file_name("");
     let config = ClusterConfig::parse(&text, &directory).context("the options give an invalid configuration")?;
     write_private_file(path, &text)?;
-    match arguments.object_store_host {
+    match arguments.object_store_host.first() {
         None => println!("Wrote {}. Put the bucket's two access keys into it.", path.display()),
         Some(_) => println!("Wrote {}.", path.display()),
     }

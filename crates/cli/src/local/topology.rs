@@ -40,6 +40,9 @@ pub struct TopologyOptions {
     /// [default: 1]
     #[arg(long, value_name = "N", value_parser = create_count_parser(0))]
     compactors: Option<usize>,
+    /// The nodes over which the built-in store spreads its objects [default: 1]
+    #[arg(long, value_name = "N", value_parser = create_count_parser(1))]
+    object_stores: Option<usize>,
     /// Latency added to every object-store request [default: 0]
     #[arg(long, value_name = "MS")]
     object_store_latency_ms: Option<u32>,
@@ -79,7 +82,7 @@ impl TopologyOptions {
             (Role::Compute, self.computes, 2),
             (Role::Query, None, 1),
             (Role::Metadata, self.metadata_services, 1),
-            (Role::ObjectStore, None, 1),
+            (Role::ObjectStore, self.object_stores, 1),
             (Role::Log, self.log_nodes, 3),
             (Role::Pageserver, self.page_servers, 3),
             (Role::Transcoder, self.transcoders, 1),
@@ -90,6 +93,10 @@ impl TopologyOptions {
             ensure!(
                 role != Role::Log || is_new_cluster || count == old_count,
                 "this cluster has {old_count} log nodes; --log-nodes {count} applies only to a new cluster"
+            );
+            ensure!(
+                role != Role::ObjectStore || is_new_cluster || count == old_count,
+                "this cluster has {old_count} object-store nodes; --object-stores {count} applies only to a new cluster"
             );
             let mut seen_count = 0;
             nodes.retain(|node| {

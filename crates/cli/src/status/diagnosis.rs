@@ -21,6 +21,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             problems.extend(describe_outage(role).map(|effect| format!("No {role} node is running, so {effect}.")));
         }
     }
+    problems.extend(describe_partial_store_outage(status));
     problems.extend(describe_object_store_problem(status));
     let limit_seconds = settings.max_staleness_seconds;
     if let Some(lag_seconds) = status.analytics_lag_seconds.filter(|&lag| lag > limit_seconds as f64 / 2.0) {
@@ -51,6 +52,17 @@ pub(super) fn describe_unconfigured_member(config: &ClusterConfig, name: &str) -
 pub(super) fn list_bottlenecks(node: &NodeSummary) -> impl Iterator<Item = String> {
     let own_limit = node.status.bottleneck.as_ref().map(|cause| format!("{} limits the rate: {cause}.", node.name));
     node.status.degraded_links.iter().cloned().chain(own_limit)
+}
+
+fn describe_partial_store_outage(status: &ClusterStatus) -> Option<String> {
+    let store_nodes = || status.nodes.iter().filter(|node| node.role == Role::ObjectStore);
+    let (running_count, node_count) = (store_nodes().filter(|node| node.is_running()).count(), store_nodes().count());
+    (1..node_count).contains(&running_count).then(|| {
+        format!(
+            "Only {running_count} of {node_count} object-store nodes are running, and each holds a share of the objects, \
+             so some cold reads fail and tiering is paused."
+        )
+    })
 }
 
 fn describe_object_store_problem(status: &ClusterStatus) -> Option<String> {

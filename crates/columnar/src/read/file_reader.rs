@@ -1,6 +1,7 @@
 //! Fetches verified byte ranges of column files, and caches what is decoded from them.
 
 use std::ops::{Range, RangeInclusive};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use waterline_types::{Result, ShardId, ShardSet, error};
 
 use super::disk_cache::{Content, DiskCache};
 use super::partition_prefetch::ReadSequences;
-use crate::bucket::{DEFAULT_LIMITS, JOB_LIMITS, SCAN_LIMITS, open_with_limits};
+use crate::bucket::{DEFAULT_LIMITS, JOB_LIMITS, SCAN_LIMITS, open_with_limits, wait_while_store_answers};
 use crate::format::directory::{Directory, PageId, PageIndex, decode_section};
 use crate::manifest::Manifest;
 use crate::{Extent, FileId, FileInfo, FileKind, FileName, MAX_WHOLE_FILE_BYTES, convert_store_error};
@@ -217,7 +218,16 @@ impl FileReader {
         self.0.cache_bytes
     }
 
-    /// Returns how long a read waits for the object store at most.
+    /// Returns `None` if `wait` outlasts `timeout`, unless the store is only saturated and answers other requests.
+    pub fn wait_for_store<T>(
+        &self,
+        timeout: Duration,
+        wait: Pin<&mut impl Future<Output = T>>,
+    ) -> impl Future<Output = Option<T>> {
+        wait_while_store_answers(timeout, || self.0.request_count.load(Ordering::Relaxed), wait)
+    }
+
+    /// Returns how long a read waits for an object store that does not answer.
     pub fn get_wait_timeout(&self) -> Duration {
         self.0.wait_timeout
     }
@@ -498,8 +508,10 @@ impl FileReader {
     }
 
     async fn fetch_object_range(&self, name: FileName, range: Range<u64>) -> Result<Bytes> {
-        let _permit =
-            tokio::time::timeout(self.0.wait_timeout, self.0.request_permits.acquire()).await.map_err(|_| {
+        let _permit = self
+            .wait_for_store(self.0.wait_timeout, pin!(self.0.request_permits.acquire()))
+            .await
+            .ok_or_else(|| {
                 error!(
                     ObjectStore,
                     "object store is unresponsive: {MAX_CONCURRENT_REQUESTS} requests are ahead of {name}"
@@ -544,8 +556,8 @@ impl FileReader {
 
     async fn limit_wait<T>(&self, file: &FileInfo, load: impl Future<Output = Result<T>>) -> Result<T> {
         let timeout = self.0.wait_timeout;
-        let result = tokio::time::timeout(timeout, load).await;
-        result.map_err(|_| error!(ObjectStore, "object store did not return {} within {timeout:?}", file.name))?
+        let result = self.wait_for_store(timeout, pin!(load)).await;
+        result.ok_or_else(|| error!(ObjectStore, "object store did not return {} within {timeout:?}", file.name))?
     }
 }
 

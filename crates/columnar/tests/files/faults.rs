@@ -141,6 +141,7 @@ fn open_endpoint(endpoint: std::net::SocketAddr) -> Arc<dyn ObjectStore> {
         prefix: String::new(),
         read_write: CredentialSource::Key(key),
         read_only: None,
+        node_addresses: Vec::new(),
     };
     open_object_store(&config).unwrap()
 }

@@ -6,7 +6,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Secret, is_loopback_host, split_address};
+use super::{ClusterConfig, NodeConfig, Role, Secret, is_loopback_host, split_address};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +27,26 @@ pub struct ObjectStoreConfig {
     pub read_write: CredentialSource,
     /// The key with which the catalog reads for analytics engines. Defaults to `read_write`.
     pub read_only: Option<AccessKey>,
+    /// If `endpoint` is one of several `object-store` nodes, the addresses of [`ClusterConfig::list_store_nodes`].
+    #[serde(skip)]
+    pub node_addresses: Vec<String>,
+}
+
+impl ClusterConfig {
+    /// Returns the nodes of the built-in store by name, which is the order that assigns keys to them.
+    pub fn list_store_nodes(&self) -> Vec<&NodeConfig> {
+        let mut nodes: Vec<_> = self.iter_nodes(Role::ObjectStore).collect();
+        nodes.sort_by_key(|node| &node.name);
+        nodes
+    }
+
+    /// Returns [`ObjectStoreConfig::node_addresses`]. Any other endpoint may be a proxy, which must get every request.
+    pub(super) fn list_direct_store_addresses(&self) -> Vec<String> {
+        let addresses: Vec<_> = self.list_store_nodes().iter().map(|node| node.address.clone()).collect();
+        let authority = self.object_store.endpoint.trim_end_matches('/').split_once("://").map(|(_, rest)| rest);
+        let is_node = addresses.iter().any(|address| authority == Some(address));
+        if is_node && addresses.len() > 1 { addresses } else { Vec::new() }
+    }
 }
 
 impl ObjectStoreConfig {

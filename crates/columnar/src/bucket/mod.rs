@@ -1,5 +1,13 @@
 //! The connection to the object store.
 
+mod connector;
+mod hedging;
+mod listing;
+mod routing;
+mod saturation;
+mod server_copy;
+mod throttle;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +26,11 @@ use object_store::{
 use waterline_protocol::config::{CredentialSource, ObjectStoreConfig};
 use waterline_types::{Error, Result, error};
 
-use crate::listing::ListingConnector;
+use self::connector::S3Connector;
+use self::routing::Router;
+pub use self::routing::{compute_owner_index, parse_object_key};
+pub(crate) use self::saturation::wait_while_store_answers;
+pub use self::server_copy::ServerCopier;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const LARGE_UPLOAD_BYTES: usize = 1 << 20;
@@ -75,8 +87,8 @@ impl RequestLimits {
 
 /// Returns the cluster's store, with paths relative to `config.prefix`.
 ///
-/// In an outage a request fails within 10 s, or 150 s for a large upload. Requests are retried, so a conditional put
-/// can report a conflict with its own first attempt.
+/// In an outage a request fails within 10 s, or 150 s for a large upload. A throttled write is retried for at least
+/// 30 s. Requests are retried, so a conditional put can report a conflict with its own first attempt.
 pub fn open_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>> {
     open_with_limits(config, DEFAULT_LIMITS)
 }
@@ -86,9 +98,12 @@ pub(crate) fn open_with_limits(config: &ObjectStoreConfig, limits: RequestLimits
         default_client: build_client(config, limits)?,
         upload_client: build_client(config, UPLOAD_LIMITS)?,
     };
-    let prefix = Path::parse(&config.prefix)
-        .map_err(|cause| error!(InvalidInput, "object_store.prefix {:?} is invalid: {cause}", config.prefix))?;
-    Ok(Arc::new(PrefixStore::new(clients, prefix)))
+    Ok(Arc::new(PrefixStore::new(clients, parse_prefix(config)?)))
+}
+
+fn parse_prefix(config: &ObjectStoreConfig) -> Result<Path> {
+    Path::parse(&config.prefix)
+        .map_err(|cause| error!(InvalidInput, "object_store.prefix {:?} is invalid: {cause}", config.prefix))
 }
 
 /// Returns `s3://bucket/prefix`, without a trailing slash.
@@ -141,9 +156,11 @@ fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<Ama
         .with_timeout_disabled()
         .with_read_timeout(read_timeout);
     let backoff = BackoffConfig { init_backoff: Duration::from_millis(25), max_backoff, base: 3.0 };
+    let router = Router::create(config)
+        .map_err(|cause| error!(InvalidInput, "the address of an object-store node is invalid: {cause}"))?;
     create_authenticated_builder(&config.read_write)
         .with_client_options(options)
-        .with_http_connector(ListingConnector)
+        .with_http_connector(S3Connector { retry_timeout, router })
         .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
         .with_endpoint(&config.endpoint)
         .with_region(&config.region)

@@ -4,10 +4,7 @@
 //! fails a whole page for one key that is no valid [`Path`], which another application of the bucket may have written.
 
 use async_trait::async_trait;
-use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
 use object_store::path::Path;
 use quick_xml::Reader;
 use quick_xml::events::Event;
@@ -16,22 +13,13 @@ use serde::Deserialize;
 type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Debug)]
-pub(crate) struct ListingConnector;
-
-impl HttpConnector for ListingConnector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(ListingService(ReqwestConnector::default().connect(options)?)))
-    }
-}
-
-#[derive(Debug)]
-struct ListingService(HttpClient);
+pub(super) struct ListingService<S>(pub S);
 
 #[async_trait]
-impl HttpService for ListingService {
+impl<S: HttpService> HttpService for ListingService<S> {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"));
-        let response = self.0.execute(request).await?;
+        let response = self.0.call(request).await?;
         if !is_listing || !response.status().is_success() {
             return Ok(response);
         }

@@ -1,4 +1,6 @@
-//! The HTTP layer: connections, fault injection around each S3 request, and the control endpoints.
+//! The HTTP layer: connections, forwarding to a key's owner, and fault injection around each S3 request.
+
+mod control;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,30 +8,37 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, HeaderMap};
+use futures::StreamExt;
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_LENGTH, HeaderMap};
 use hyper::server::conn::http1;
 use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{Body, HttpRequest, HttpResponse};
+use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use serde::Serialize;
-use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::time::sleep;
+use waterline_columnar::parse_object_key;
 use waterline_protocol::transport::StreamListener;
 
 use crate::ServerOptions;
 use crate::access::AccessControl;
+use crate::bucket::Bucket;
 use crate::faults::{FaultAction, Faults, Latency};
+use crate::membership::{JoinStep, Membership, get_membership_path};
 use crate::multipart::Uploads;
 use crate::operations::Operations;
+use crate::peers::{Peers, STORE_ID_HEADER};
 use crate::storage::Storage;
 
-const MAX_CONTROL_BODY_BYTES: usize = 1 << 20;
+const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_LATE_BODY_BYTES: usize = 256 << 20;
 const OUTAGE_REPLY: &str = "<Error><Code>ServiceUnavailable</Code><Message>injected outage</Message></Error>";
+const SLOW_DOWN_REPLY: &str = "<Error><Code>SlowDown</Code><Message>injected rate limit</Message></Error>";
+const TIMEOUT_REPLY: &str = "<Error><Code>RequestTimeout</Code><Message>injected body timeout</Message></Error>";
 
 #[derive(Default, Serialize)]
 struct MethodStatistics {
@@ -41,7 +50,9 @@ struct MethodStatistics {
 pub struct Server {
     options: Arc<ServerOptions>,
     service: S3Service,
-    pub(crate) storage: Arc<Storage>,
+    pub(crate) bucket: Bucket,
+    /// `None` in a store of one node.
+    membership: Mutex<Option<Membership>>,
     uploads: Arc<Uploads>,
     faults: Mutex<Faults>,
     faults_replaced: Notify,
@@ -51,12 +62,13 @@ pub struct Server {
 impl Server {
     pub fn open(options: ServerOptions) -> anyhow::Result<Arc<Self>> {
         let options = Arc::new(options);
-        let storage = Storage::open(&options.data_directory, &options.bucket)
-            .map(Arc::new)
+        let (storage, membership) = open_storage(&options)
             .with_context(|| format!("cannot open the object store in {}", options.data_directory.display()))?;
+        let peers = Peers::new(options.topology.clone(), options.read_write_key.secret.clone())?;
+        let bucket = Bucket { storage: Arc::new(storage), peers: Arc::new(peers) };
         let uploads = Arc::new(Uploads::default());
         let mut builder = S3ServiceBuilder::new(Operations {
-            storage: storage.clone(),
+            bucket: bucket.clone(),
             uploads: uploads.clone(),
             read_write_key_id: options.read_write_key.id.clone(),
         });
@@ -67,12 +79,49 @@ impl Server {
         Ok(Arc::new(Self {
             options,
             service: builder.build(),
-            storage,
+            bucket,
+            membership: Mutex::new(membership),
             uploads,
             faults: Mutex::default(),
             faults_replaced: Notify::new(),
             statistics: Mutex::default(),
         }))
+    }
+
+    /// Returns once the node serves S3 requests, which on a new disk needs an answer from every other node. The listener must
+    /// be running. Fails if this disk is not the one that the others have recorded.
+    pub async fn join_store(&self, report_wait: impl Fn(String)) -> anyhow::Result<()> {
+        let path = get_membership_path(&self.options.data_directory, &self.options.bucket);
+        loop {
+            let Some(membership) = self.membership.lock().clone() else { return Ok(()) };
+            match membership.choose_step(&self.bucket.peers.fetch_memberships().await)? {
+                JoinStep::Wait(reason) => {
+                    report_wait(reason);
+                    sleep(JOIN_RETRY_INTERVAL).await;
+                }
+                JoinStep::Record(next) => {
+                    next.write_to(&path).with_context(|| format!("cannot write {}", path.display()))?;
+                    *self.membership.lock() = Some(next);
+                }
+                JoinStep::Serve(store_id) => {
+                    self.bucket.peers.store_id.get_or_init(|| store_id.into());
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// Must precede each access to objects.
+    fn check_membership(&self, headers: &HeaderMap) -> S3Result<()> {
+        match self.bucket.peers.store_id.get() {
+            None if self.options.topology.nodes.len() > 1 => {
+                Err(s3_error!(ServiceUnavailable, "this node has not joined the other nodes of the store yet"))
+            }
+            store_id if headers.get(STORE_ID_HEADER).is_some_and(|sender_id| Some(sender_id) != store_id) => {
+                Err(s3_error!(ServiceUnavailable, "the request was forwarded to a node of another store"))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn set_faults(&self, faults: Faults) {
@@ -96,23 +145,35 @@ impl Server {
                 }
             };
             let server = self.clone();
-            let service = hyper::service::service_fn(move |request: HttpRequest<hyper::body::Incoming>| {
-                server.clone().handle_request(request.map(Body::from))
-            });
+            let service =
+                hyper::service::service_fn(move |request: HttpRequest<Incoming>| server.clone().route_request(request));
             tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), service));
         }
     }
 
     /// An error makes `hyper` close the connection without a reply.
-    async fn handle_request(self: Arc<Self>, mut request: HttpRequest) -> io::Result<HttpResponse> {
+    async fn route_request(self: Arc<Self>, request: HttpRequest<Incoming>) -> io::Result<HttpResponse> {
         // A bucket name cannot start with an underscore.
         if request.uri().path().starts_with("/_") {
-            return Ok(self.handle_control_request(request).await);
+            return Ok(self.handle_control_request(request.map(Body::from)).await);
         }
+        let key = parse_object_key(request.uri().path()).filter(|_| !request.headers().contains_key(STORE_ID_HEADER));
+        let owner_index = key.and_then(|key| self.options.topology.find_remote_owner(&key));
+        let result = match (self.check_membership(request.headers()), owner_index) {
+            (Ok(()), None) => return self.handle_request(request.map(Body::from)).await,
+            (Ok(()), Some(index)) => self.bucket.peers.forward_request(index, request).await,
+            (Err(error), _) => Err(error),
+        };
+        result.or_else(|error| error.to_http_response()).map_err(io::Error::other)
+    }
+
+    /// Only the node that executes a request applies faults to it, and counts it.
+    async fn handle_request(self: Arc<Self>, mut request: HttpRequest) -> io::Result<HttpResponse> {
         let faults_replaced = self.faults_replaced.notified();
+        let node_count = self.options.topology.nodes.len().max(1);
         let (latency, fault) = {
             let mut faults = self.faults.lock();
-            (faults.latency, faults.draw_fault(request.method().as_str(), request.uri().path()))
+            (faults.latency, faults.draw_fault(request.method().as_str(), request.uri().path(), node_count))
         };
         let latency = latency.unwrap_or(Latency::with_default_tail(self.options.latency_ms)).draw_delay();
         if !latency.is_zero() {
@@ -121,6 +182,12 @@ impl Server {
         match fault {
             None => return self.execute_request(request).await,
             Some((FaultAction::Fail, _)) => return Ok(build_reply(StatusCode::SERVICE_UNAVAILABLE, OUTAGE_REPLY)),
+            Some((FaultAction::SlowDown, _)) => {
+                return Ok(refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, SLOW_DOWN_REPLY).await);
+            }
+            Some((FaultAction::RequestTimeout, _)) => {
+                return Ok(refuse_request(request, StatusCode::BAD_REQUEST, TIMEOUT_REPLY).await);
+            }
             Some((FaultAction::DelayReply, delay)) => {
                 let response = self.execute_request(request).await;
                 sleep(delay).await;
@@ -166,28 +233,29 @@ impl Server {
         entry.sent_bytes += sent_bytes;
         Ok(response)
     }
+}
 
-    async fn handle_control_request(&self, mut request: HttpRequest) -> HttpResponse {
-        let expected = format!("Bearer {}", self.options.read_write_key.secret);
-        let presented = request.headers().get(AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
-        if !bool::from(presented.ct_eq(expected.as_bytes())) {
-            return build_reply(StatusCode::FORBIDDEN, "the bearer token must be the read-write secret key");
-        }
-        let body = request.body_mut().store_all_limited(MAX_CONTROL_BODY_BYTES).await;
-        let result = match (request.method(), request.uri().path(), body) {
-            (_, _, Err(error)) => return build_reply(StatusCode::BAD_REQUEST, error.to_string()),
-            (&Method::PUT, "/_faults", Ok(body)) => {
-                serde_json::from_slice(&body).map(|faults| self.set_faults(faults)).map(|()| "{}".to_owned())
-            }
-            (&Method::GET, "/_faults", _) => serde_json::to_string(&*self.faults.lock()),
-            (&Method::GET, "/_statistics", _) => serde_json::to_string(&*self.statistics.lock()),
-            _ => return build_reply(StatusCode::NOT_FOUND, "the control endpoints are /_faults and /_statistics"),
-        };
-        match result {
-            Ok(json) => build_reply(StatusCode::OK, json),
-            Err(error) => build_reply(StatusCode::BAD_REQUEST, error.to_string()),
-        }
+/// Returns the record of this node's disk, which it creates on a new disk. A store of one node has none.
+fn open_storage(options: &ServerOptions) -> anyhow::Result<(Storage, Option<Membership>)> {
+    let ServerOptions { data_directory, bucket, topology, .. } = options;
+    let node_names: Vec<_> = topology.nodes.iter().map(|node| node.name.clone()).collect();
+    let own_name = node_names.get(topology.own_index).cloned().unwrap_or_default();
+    let (path, configured) =
+        (get_membership_path(data_directory, bucket), Membership::create(bucket, node_names, &own_name));
+    let recorded = Membership::read_from(&path, &configured)?;
+    let storage = Storage::open(data_directory, bucket, topology.clone())?;
+    if recorded.is_some() || topology.nodes.len() <= 1 {
+        return Ok((storage, recorded));
     }
+    configured.check_new_disk(&storage)?;
+    configured.write_to(&path)?;
+    Ok((storage, Some(configured)))
+}
+
+/// Reads the body first, so that the client gets the reply and not a reset connection.
+async fn refuse_request(request: HttpRequest, status: StatusCode, reply: &str) -> HttpResponse {
+    request.into_body().count().await;
+    build_reply(status, reply)
 }
 
 fn get_content_length(headers: &HeaderMap) -> u64 {
