@@ -5,6 +5,7 @@ import json
 import os
 import threading
 from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -32,9 +33,12 @@ def overload_transcoder(run: Run) -> None:
     peak_bytes: Counter[str] = Counter()
 
     def insert_batches() -> None:
-        with cluster.connect_postgres(1) as connection:
+        with ExitStack() as stack:
+            connection = stack.enter_context(cluster.connect_postgres(1))
             while not stop_event.wait(0.05):
                 try:
+                    if connection.closed:
+                        connection = stack.enter_context(cluster.connect_postgres(1))
                     connection.execute(BULK_INSERT, (len(outcomes), 2000))
                     outcomes[len(outcomes)] = None
                 except psycopg.Error as error:

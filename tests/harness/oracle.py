@@ -44,7 +44,8 @@ def run_statement(connection: psycopg.Connection[Row], sql: str) -> Outcome:
             return run_copy(connection, sql)
         cursor = connection.execute(sql.encode())
     except psycopg.Error as error:
-        if connection.broken:
+        # A limit of the node ends the session, which its next statement then shows.
+        if connection.broken and error.sqlstate not in ("40001", "53300", "58000"):
             raise
         diagnostic = error.diag
         return Outcome(

@@ -21,11 +21,16 @@ class Session:
     def __init__(self, stack: ExitStack, cluster: Cluster, compute_index: int, schema: str) -> None:
         self.cluster, self.compute_index = cluster, compute_index
         self.executor = stack.enter_context(ThreadPoolExecutor(1))
-        self.connection = cluster.connect_postgres(compute_index)
+        self.stack, self.schema = stack, schema
+        self.connect()
+
+    def connect(self) -> None:
+        """Also replaces a connection that a FATAL error has ended."""
+        self.connection = self.cluster.connect_postgres(self.compute_index)
         self.pid = self.connection.info.backend_pid
-        stack.callback(self.connection.close)
-        stack.callback(self.connection.cancel_safe)
-        self.connection.execute(f"SET search_path = {schema}".encode())
+        self.stack.callback(self.connection.close)
+        self.stack.callback(self.connection.cancel_safe)
+        self.connection.execute(f"SET search_path = {self.schema}".encode())
 
     def start(self, sql: str) -> Future[Outcome]:
         return self.executor.submit(run_statement, self.connection, sql)

@@ -86,7 +86,7 @@ def test_retry_of_a_refused_block_waits_without_a_backend(start_cluster) -> None
         assert sorted(int(receive_outcome(waiter) or 0) for waiter in waiters) == list(range(1, len(waiters) + 1))
 
 
-def test_statement_that_waits_too_long_for_a_backend_can_be_retried(start_cluster) -> None:
+def test_statement_that_waits_too_long_for_a_backend_ends_its_session(start_cluster) -> None:
     cluster = start_cluster({"settings.max_queue_wait_ms": 3000, "settings.max_backends": 10}, computes=1)
     with ExitStack() as stack:
         connections = [stack.enter_context(cluster.connect_postgres()) for _ in range(20)]
@@ -94,8 +94,9 @@ def test_statement_that_waits_too_long_for_a_backend_can_be_retried(start_cluste
             connection.execute(f"BEGIN; {KEEP_BACKEND}")
         with pytest.raises(psycopg.errors.SerializationFailure, match="overloaded"):
             connections[-1].execute("SELECT 1")
+        assert connections[-1].closed
         connections[0].execute("COMMIT")
-        assert connections[-1].execute("SELECT 1").fetchall() == [(1,)]
+        assert connections[-2].execute("SELECT 1").fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize("locker_index", [0, 1])

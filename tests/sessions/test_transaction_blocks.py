@@ -165,7 +165,7 @@ def test_block_keeps_the_time_and_the_timeout_of_its_begin(shared_cluster: Clust
 
 
 @pytest.mark.parametrize(("has_active_backend", "expected_sqlstate"), [(False, "53300"), (True, "40001")])
-def test_failure_in_a_queue_aborts_the_block(start_cluster, has_active_backend: bool, expected_sqlstate: str):
+def test_limit_of_a_queue_ends_the_session_of_a_block(start_cluster, has_active_backend: bool, expected_sqlstate: str):
     # `max_queue_wait_ms` also applies while each of the first 20 clients waits for its backend to start.
     cluster = start_cluster({"settings.max_backends": 20, "settings.max_queue_wait_ms": 10_000}, computes=1)
     with ExitStack() as stack:
@@ -175,8 +175,5 @@ def test_failure_in_a_queue_aborts_the_block(start_cluster, has_active_backend: 
         if has_active_backend:
             run_query(clients[0], "SELECT pg_advisory_xact_lock(1)")
             clients[1].socket.sendall(build_query("SELECT pg_advisory_xact_lock(1)"))
-        replies = run_query(clients[-1], "SELECT")
-        assert (replies[0][1][1], replies[1]) == (expected_sqlstate, (b"Z", b"E"))
-        run_query(clients[0], "COMMIT")
-        assert run_query(clients[-1], "SELECT")[0][1][1] == "25P02"
-        assert run_query(clients[-1], "COMMIT") == [(b"C", b"ROLLBACK\0"), (b"Z", b"I")]
+        [(tag, body)] = clients[-1].exchange_messages(build_query("SELECT"))
+        assert (tag, wire.parse_error(body)["V"], wire.parse_error(body)["C"]) == (b"E", "FATAL", expected_sqlstate)

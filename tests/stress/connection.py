@@ -13,6 +13,8 @@ from harness.cluster import KEEPALIVES
 
 CONNECT_TIMEOUT_SECONDS = 10
 CONNECTION_FAILURE = "08006"
+# These end the session at a limit of its node, and still promise that nothing was committed.
+LIMIT_SQLSTATES = (b"40001", b"53300", b"58000")
 
 
 class StatementError(Exception):
@@ -67,12 +69,13 @@ class Connection:
             self.close()
         if not self.is_open():
             self.close()
-            self.result = None
+            if self.result is not None and self.result.error_field(pq.DiagnosticField.SQLSTATE) not in LIMIT_SQLSTATES:
+                self.result = None
         if not self.reply.done():
             self.reply.set_result(self.result)
 
     async def wait_for_result(self) -> pq.abc.PGresult:
-        """A result counts only once ReadyForQuery has followed it."""
+        """A result counts only once ReadyForQuery has followed it, or if it has one of `LIMIT_SQLSTATES`."""
         self.result, self.reply = None, self.loop.create_future()
         if (result := await self.reply) is None:
             raise StatementError(CONNECTION_FAILURE, "the connection was lost")

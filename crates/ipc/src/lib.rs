@@ -16,7 +16,6 @@ pub mod lexer;
 pub mod mailbox;
 pub mod notifications;
 pub mod read_plan;
-pub mod refused_statements;
 pub mod sessions;
 pub mod table_counts;
 

@@ -114,5 +114,7 @@ def test_cut_off_node_runs_only_transaction_statements(start_cluster, settings):
         assert session.run("SELECT to_regclass('public.new_table')") == "57014"
         assert session.run("ROLLBACK") == "ROLLBACK"
         assert session.run("TABLE public.new_table") == "58000"
+        assert session.connection.closed
         network.heal()
-        wait_until(lambda: session.run("SELECT count(*) FROM public.new_table") == "0")
+        query = "SELECT count(*) FROM new_table"
+        wait_until(lambda: cluster.query(query, compute_index=1) == [(0,)], ignored_errors=(psycopg.OperationalError,))

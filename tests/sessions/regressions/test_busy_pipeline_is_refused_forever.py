@@ -1,4 +1,4 @@
-"""A connection that keeps sending independent statements recovers from one timeout in the gateway's queue."""
+"""A connection that keeps sending statements is closed at a timeout in the queue, instead of failing all of them."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,12 +10,11 @@ import pytest
 
 from harness import Cluster, wire
 from harness.polling import wait_for_readable
-from harness.sessions import KEEP_BACKEND
-from harness.wire import WireClient, build_query
+from harness.wire import build_query
+from sessions.test_refused_batches import open_block
 
 MAX_BACKENDS = 10
 MAX_OVERLOAD_SECONDS = 5
-# A full socket buffer keeps a slow machine from causing a pause of the input.
 CHUNK_STATEMENT_COUNT = 1000
 STATEMENT = build_query(f"SELECT 1 /* {'x' * 200} */")
 
@@ -26,19 +25,19 @@ def shared_cluster(start_shared_cluster) -> Cluster:
 
 
 def run_pipeline(
-    cluster: Cluster, holder_count: int, first_statement: bytes = STATEMENT, statement: bytes = STATEMENT
+    cluster: Cluster,
+    holder_count: int,
+    first_statement: bytes = STATEMENT,
+    statement: bytes = STATEMENT,
+    timeout_ms: int = 2000,
 ) -> list[list[wire.Message]]:
     """Sends statements until 2 s after the overload, and returns their replies without consecutive duplicates.
 
     The overload lasts until the first reply, or for `MAX_OVERLOAD_SECONDS`."""
     with ExitStack() as stack, ThreadPoolExecutor(2) as executor:
-        clients = [stack.enter_context(WireClient(cluster.get_postgres_url())) for _ in range(holder_count + 1)]
-        for connection in clients:
-            connection.log_in()
-        client, *holders = clients
-        client.exchange_messages(build_query("SET statement_timeout = 500"))
-        for holder in holders:
-            assert b"E" not in dict(holder.exchange_messages(build_query(f"BEGIN; {KEEP_BACKEND}; SELECT")))
+        client = open_block(stack, cluster)
+        client.exchange_messages(build_query(f"COMMIT; SET statement_timeout = {timeout_ms}"))
+        holders = [open_block(stack, cluster) for _ in range(holder_count)]
         should_stop = Event()
 
         def send_statements() -> None:
@@ -64,15 +63,16 @@ def run_pipeline(
         return reading.result()
 
 
-def list_last_errors(cluster: Cluster, holder_count: int, first_statement: bytes = STATEMENT) -> list[str]:
-    reply = run_pipeline(cluster, holder_count, first_statement)[-1]
-    assert dict(reply).keys() & {b"C", b"E"}
-    return [wire.parse_error(body)["M"] for tag, body in reply if tag == b"E"]
+def list_errors(replies: list[list[wire.Message]]) -> list[tuple[str, str]]:
+    assert dict(replies[-1]).keys() & {b"C", b"E"}
+    errors = [wire.parse_error(body) for reply in replies for tag, body in reply if tag == b"E"]
+    return [(error["V"], error["C"]) for error in errors]
 
 
-def test_pipeline_recovers_after_the_overload(shared_cluster: Cluster):
-    assert list_last_errors(shared_cluster, MAX_BACKENDS) == []
+def test_timeout_ends_the_session(shared_cluster: Cluster):
+    replies = run_pipeline(shared_cluster, MAX_BACKENDS)
+    assert (len(replies), list_errors(replies)) == (1, [("FATAL", "57014")])
 
 
-def test_pipeline_recovers_after_the_overload_control(shared_cluster: Cluster):
-    assert list_last_errors(shared_cluster, MAX_BACKENDS - 1) == []
+def test_pipeline_runs_with_a_free_backend_control(shared_cluster: Cluster):
+    assert list_errors(run_pipeline(shared_cluster, MAX_BACKENDS - 1)) == []

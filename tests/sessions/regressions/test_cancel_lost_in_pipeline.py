@@ -7,8 +7,7 @@ import pytest
 
 from harness import Cluster, wire
 from harness.wire import FLUSH, SYNC, WireClient, build_query
-from sessions.regressions.test_pipeline_runs_behind_failed_role_change import build_call
-from sessions.test_refused_batches import MAX_BACKENDS, hold_all_backends, summarize_reply
+from sessions.test_refused_batches import MAX_BACKENDS, build_call, hold_all_backends, summarize_reply
 
 DELETE = build_call("DELETE FROM orders") + SYNC
 

@@ -3,17 +3,15 @@
 Drivers send them inside the call of another statement, after its commit, and report their errors as that statement's.
 """
 
-import select
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 import psycopg
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster
 from harness.wire import FLUSH, SYNC, WireClient, build_bind, build_execute, build_message, build_parse, build_query
-from sessions.regressions.test_cancel_lost_in_pipeline import send_cancel_request
-from sessions.regressions.test_pipeline_runs_after_refused_set_role import run_until_served, suspend_catalog_lease
+from sessions.failed_batches import cancel_until_answered, run_until_served, suspend_catalog_lease
 from sessions.test_refused_batches import MAX_BACKENDS, build_call, hold_all_backends, run_batch, summarize_reply
 
 CLOSE = build_message(b"C", b"Sevicted\0")
@@ -43,7 +41,7 @@ def shared_cluster(start_shared_cluster) -> Cluster:
 
 @pytest.fixture(scope="module")
 def short_queue_cluster(start_shared_cluster) -> Cluster:
-    return start_shared_cluster({"settings.max_backends": MAX_BACKENDS, "settings.max_queue_wait_ms": 1000}, computes=1)
+    return start_shared_cluster({"settings.max_backends": MAX_BACKENDS, "settings.max_queue_wait_ms": 3000}, computes=1)
 
 
 @pytest.fixture(scope="module")
@@ -68,18 +66,13 @@ def read_reply_tags(client: WireClient) -> bytes:
 
 def check_cases(cluster: Cluster, begin_fault, timeout_ms: int = 0, should_cancel: bool = False) -> None:
     """Runs all of `CASES` inside one `begin_fault(cluster)`."""
-
-    def cancel_until_answered(client: WireClient, key_data: bytes) -> bool:
-        send_cancel_request(client, key_data)
-        return bool(select.select([client.socket], [], [], 0.05)[0])
-
     with ExitStack() as stack:
         clients = {name: stack.enter_context(open_client(cluster, timeout_ms)) for name in CASES}
         with begin_fault(cluster):
             for name, (client, key_data) in clients.items():
                 client.socket.sendall(CASES[name][0])
                 if should_cancel:
-                    wait_until(lambda client=client, key=key_data: cancel_until_answered(client, key), "a reply", 60)
+                    cancel_until_answered(client, key_data)
             assert {name: read_reply_tags(client) for name, (client, _) in clients.items()} == {
                 name: tags for name, (_, tags, _) in CASES.items()
             }
@@ -127,15 +120,12 @@ def test_statement_behind_close_still_fails(shared_cluster: Cluster):
         assert run_batch(client, execute) == ["57014", "I"]
 
 
-def test_deallocate_after_refused_set_keeps_session(short_queue_cluster: Cluster):
-    with open_client(short_queue_cluster, 0) as (client, _):
-        with hold_all_backends(short_queue_cluster):
-            assert run_batch(client, build_query("SET search_path = other")) == ["40001", "I"]
+def test_deallocate_after_canceled_set_keeps_session(shared_cluster: Cluster):
+    with open_client(shared_cluster, 0) as (client, key_data), hold_all_backends(shared_cluster):
+        client.socket.sendall(build_query("SET search_path = other"))
+        cancel_until_answered(client, key_data)
+        assert summarize_reply(client.read_until()) == ["57014", "I"]
         assert run_batch(client, DEALLOCATE) == ["DEALLOCATE", "I"]
-        client.socket.sendall(build_query("SELECT 1"))
-        while (reply := summarize_reply(client.read_until())) == ["40001", "I"]:
-            client.socket.sendall(build_query("SELECT 1"))
-        assert reply == ["40001"]
 
 
 def test_committed_insert_reports_no_error(shared_cluster: Cluster, monkeypatch):

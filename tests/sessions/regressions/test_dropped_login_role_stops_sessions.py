@@ -107,4 +107,6 @@ def test_permanent_start_error_reaches_the_client(start_cluster) -> None:
         with pytest.raises(psycopg.errors.UndefinedFile, match=r"could not start a backend.*absent_library"):
             client.execute("SELECT 1")
         administrator.execute("ALTER ROLE shop_v1 RESET session_preload_libraries")
+        assert client.closed
+        client = stack.enter_context(psycopg.connect(login_url, autocommit=True))
         assert client.execute("SELECT 1").fetchall() == [(1,)]

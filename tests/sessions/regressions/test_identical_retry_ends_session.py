@@ -1,16 +1,10 @@
-"""An `executemany` that the client repeats unchanged after an overload or an outage keeps its session."""
+"""An `executemany` that the client repeats after its timeout in an overload or an outage keeps its session."""
 
 import pytest
 
 from harness.wire import FLUSH, SYNC, WireClient, build_bind, build_execute, build_parse
-from sessions.regressions.test_function_hides_refused_set import build_calls
-from sessions.regressions.test_pipeline_runs_after_refused_set_role import (
-    refuse_batches,
-    run_until_served,
-    suspend_catalog_lease,
-)
-from sessions.regressions.test_refused_set_ends_session import run_until_admitted
-from sessions.test_refused_batches import MAX_BACKENDS, build_call, run_batch
+from sessions.failed_batches import QueueCase, build_calls, check_queue_errors, run_until_served, suspend_catalog_lease
+from sessions.test_refused_batches import build_call, run_batch
 
 # No INSERT fires the trigger.
 SCHEMA = """CREATE TABLE items (name text);
@@ -20,20 +14,13 @@ SCHEMA = """CREATE TABLE items (name text);
 INSERT = "INSERT INTO items VALUES ($1)"
 
 
-@pytest.mark.parametrize(
-    ("refused_values", "retried_values"),
-    [(["a", "b", "a"], ["a", "b", "a"]), (["a", "b", "c"], ["a", "b", "c"]), (["a"], ["b"])],
-    ids=["duplicate_row", "distinct_rows_control", "other_value"],
-)
-def test_retry_keeps_session(start_cluster, refused_values: list[str], retried_values: list[str]) -> None:
-    cluster = start_cluster({"settings.max_backends": MAX_BACKENDS, "settings.max_queue_wait_ms": 1000}, computes=1)
-    with WireClient(cluster.get_postgres_url()) as client:
-        client.log_in()
-        assert run_until_admitted(client, SCHEMA)[-2:] == ["CREATE TRIGGER", "I"]
-        refuse_batches(cluster, client, [build_calls(INSERT, *refused_values)])
-        reply = run_until_served(client, build_calls(INSERT, *retried_values))
-        assert reply == ["INSERT 0 1"] * len(retried_values) + ["I"]
-        assert run_until_admitted(client, "SELECT 2") == ["2", "SELECT 1", "I"]
+def test_retry_keeps_session(start_cluster) -> None:
+    cases = {
+        failed: QueueCase([build_calls(INSERT, *zip(failed))], [build_calls(INSERT, *zip(retried))])
+        for failed, retried in [("aba", "aba"), ("cde", "cde"), ("f", "g")]
+    }
+    cluster = check_queue_errors(start_cluster, cases, SCHEMA)
+    assert cluster.query("SELECT string_agg(name, '' ORDER BY name) FROM items") == [("aabcdeg",)]
 
 
 @pytest.mark.parametrize("pool_size", [8, 0], ids=["pooled", "dedicated_control"])

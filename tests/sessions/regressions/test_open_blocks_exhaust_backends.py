@@ -31,7 +31,7 @@ def test_more_open_blocks_than_backends(start_cluster):
         open_blocks(start_cluster, MAX_BACKENDS + 1)
 
 
-def test_session_continues_after_pinned_sessions_held_all_backends(start_cluster):
+def test_session_ends_while_pinned_sessions_hold_all_backends(start_cluster):
     cluster = start_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
     with ExitStack() as stack:
         client, *holders = [stack.enter_context(cluster.connect_postgres()) for _ in range(MAX_BACKENDS + 1)]
@@ -39,8 +39,9 @@ def test_session_continues_after_pinned_sessions_held_all_backends(start_cluster
             holder.execute("PREPARE pinning AS SELECT")
         with pytest.raises(psycopg.errors.TooManyConnections):
             client.execute("SELECT 1")
+        assert client.closed
         holders[0].close()
-        assert client.execute("SELECT 1").fetchall() == [(1,)]
+        assert cluster.query("SELECT 1") == [(1,)]
 
 
 @pytest.mark.parametrize("statement", ["SELECT", f"SELECT pg_sleep({2 * EXHAUSTION_SECONDS})"])

@@ -4,18 +4,12 @@ import time
 
 import pytest
 
-from harness import Cluster
-from harness.wire import FLUSH, SYNC, WireClient, build_bind, build_execute, build_parse, build_query
+from harness import Cluster, wait_until
+from harness.wire import FLUSH, SYNC, WireClient, build_query
+from sessions.failed_batches import OUTAGE_SETTINGS
+from sessions.test_refused_batches import build_call
 
 TIMEOUT_MS = 3000
-
-
-def build_call(sql: str) -> bytes:
-    return build_parse("", sql) + build_bind("") + build_execute()
-
-
-def read_commit_reply(client: WireClient, batch: bytes) -> list[tuple[bytes, bytes]]:
-    return client.read_until() if build_query("COMMIT") in batch else []
 
 
 def list_writers(cluster: Cluster, batch: bytes, is_in_stream: bool = False) -> list[tuple[str]]:
@@ -32,41 +26,26 @@ def list_writers(cluster: Cluster, batch: bytes, is_in_stream: bool = False) -> 
             # The node's catalog lease lasts 500 ms.
             time.sleep(1)
             client.socket.sendall(batch + build_query("INSERT INTO writers VALUES (current_user)"))
-            client.read_until(b"CE")
+            client.read_until(b"E")
         finally:
             cluster.resume_node(*paused_nodes)
-        # The first batch, any that `batch` has after it, and the INSERT.
-        client.read_until()
-        read_commit_reply(client, batch)
-        client.read_until()
-        client.exchange_messages(build_query("ROLLBACK"))
-        # The refusal has ended, and the session continues once it has repeated the change.
-        while b"E" in dict(client.exchange_messages(batch) + read_commit_reply(client, batch)):
-            client.exchange_messages(build_query("ROLLBACK"))
-        assert b"D" in dict(client.exchange_messages(build_query("SET statement_timeout = 0; SELECT 1")))
+        assert {tag for tag, _ in client.read_until()} <= {b"E"}
+    wait_until(lambda: cluster.query("SELECT 1"), "the end of the outage")
     return cluster.query("TABLE writers")
 
 
 @pytest.mark.parametrize(
-    ("batch", "is_in_stream"),
+    ("batch", "is_in_stream", "backend_kind"),
     [
-        (build_query("SELECT set_config('role', 'tenant', false)"), False),
-        (build_query("SET ROLE tenant; BEGIN"), False),
-        (build_call("SET ROLE tenant") + SYNC, True),
-        (build_query("BEGIN; SET ROLE tenant") + build_query("COMMIT"), False),
+        (build_query("SET ROLE tenant"), False, "pooled"),
+        (build_query("SELECT set_config('role', 'tenant', false)"), False, "pooled"),
+        (build_query("SET ROLE tenant; BEGIN"), False, "pooled"),
+        (build_call("SET ROLE tenant") + SYNC, True, "pooled"),
+        (build_query("BEGIN; SET ROLE tenant") + build_query("COMMIT"), False, "pooled"),
+        (build_query("SET ROLE tenant"), False, "dedicated"),
+        (build_call("SET ROLE tenant") + SYNC, False, "dedicated"),
     ],
-    ids=["set_config", "SET and BEGIN", "SET in a stream", "SET in a block"],
+    ids=["SET", "set_config", "SET and BEGIN", "SET in a stream", "SET in a block", "dedicated", "dedicated extended"],
 )
-def test_insert_does_not_run_under_the_old_role(cluster: Cluster, batch: bytes, is_in_stream: bool):
-    assert ("postgres",) not in list_writers(cluster, batch, is_in_stream)
-
-
-def test_insert_does_not_run_under_the_old_role_control(cluster: Cluster):
-    assert ("postgres",) not in list_writers(cluster, build_query("SET ROLE tenant"))
-
-
-@pytest.mark.parametrize(
-    "batch", [build_query("SET ROLE tenant"), build_call("SET ROLE tenant") + SYNC], ids=["query", "extended"]
-)
-def test_insert_does_not_run_under_the_old_role_on_a_dedicated_backend(start_cluster, batch: bytes):
-    assert ("postgres",) not in list_writers(start_cluster({"settings.backend_pool_size": 0}), batch)
+def test_insert_does_not_run_under_the_old_role(start_cluster, batch: bytes, is_in_stream: bool, backend_kind: str):
+    assert list_writers(start_cluster(OUTAGE_SETTINGS[backend_kind], computes=1), batch, is_in_stream) == []

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from harness.wire import FLUSH, SYNC, WireClient, build_query, parse_error
-from sessions.regressions.test_pipeline_runs_after_refused_set_role import suspend_catalog_lease
+from sessions.failed_batches import suspend_catalog_lease
 from sessions.test_refused_batches import build_call, run_batch
 
 # On a pooled backend, the Flush makes the batch streamed.

@@ -1,14 +1,6 @@
-"""An overload closes no connection if the failed statement only resembles a change of a setting."""
+"""What follows a statement that fails in a queue does not depend on whether it resembles a change of a setting."""
 
-from collections.abc import Iterable
-from contextlib import ExitStack
-
-import pytest
-
-from harness import Cluster
-from harness.wire import WireClient, build_query
-from sessions.regressions.test_refused_set_ends_session import run_until_admitted
-from sessions.test_refused_batches import MAX_BACKENDS, hold_all_backends, summarize_reply
+from sessions.failed_batches import check_failed_statements
 
 MERGE = """MERGE INTO items USING (SELECT 1) AS source (id) ON items.id = source.id
     WHEN MATCHED THEN DO NOTHING WHEN NOT MATCHED THEN INSERT VALUES (source.id)"""
@@ -17,8 +9,6 @@ SCHEMA = f"""CREATE TABLE items (id int PRIMARY KEY, reset int, set int, load in
     CREATE FUNCTION enter_locally(name text) RETURNS text RETURN set_config(name, '}} (' || lower(name), true);
     CREATE FUNCTION enter_tenant() RETURNS text RETURN set_config('app.a', set_config('app.b', 'b', true), false);
     CREATE FUNCTION enter_nested() RETURNS text RETURN set_config('app.a', set_config('app.b', 'b', false), true);
-    CREATE FUNCTION run_text(sql text) RETURNS void LANGUAGE plpgsql
-        AS $$ BEGIN IF sql IS NULL THEN sql := 'SELECT 1'; END IF; EXECUTE sql; END $$;
     CREATE FUNCTION order_to_xml(id int) RETURNS text RETURN id::text"""
 HARMLESS_STATEMENTS = [
     MERGE,
@@ -57,34 +47,5 @@ CHANGING_STATEMENTS = [
 ]
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(start_shared_cluster) -> Cluster:
-    settings = {"settings.max_backends": MAX_BACKENDS, "settings.max_queue_wait_ms": 1000}
-    cluster = start_shared_cluster(settings, computes=1)
-    with WireClient(cluster.get_postgres_url()) as client:
-        client.log_in()
-        assert run_until_admitted(client, SCHEMA)[-2:] == ["CREATE FUNCTION", "I"]
-    return cluster
-
-
-def query_after_refusals(cluster: Cluster, statements: Iterable[str]) -> dict[str, list[str]]:
-    """Each statement fails in its own session. Returns the reply to that session's next query."""
-    with ExitStack() as stack:
-        clients = {sql: stack.enter_context(WireClient(cluster.get_postgres_url())) for sql in statements}
-        for client in clients.values():
-            client.log_in()
-        with hold_all_backends(cluster):
-            for sql, client in clients.items():
-                client.socket.sendall(build_query(sql))
-            for sql, client in clients.items():
-                assert summarize_reply(client.read_until()) in (["40001", "I"], ["53300", "I"]), sql
-        return {sql: run_until_admitted(client, "SELECT 2") for sql, client in clients.items()}
-
-
-def test_harmless_statements_keep_session(shared_cluster: Cluster) -> None:
-    expected_replies = {sql: ["2", "SELECT 1", "I"] for sql in HARMLESS_STATEMENTS}
-    assert query_after_refusals(shared_cluster, HARMLESS_STATEMENTS) == expected_replies
-
-
-def test_possible_changes_end_session(shared_cluster: Cluster) -> None:
-    assert query_after_refusals(shared_cluster, CHANGING_STATEMENTS) == {sql: ["40001"] for sql in CHANGING_STATEMENTS}
+def test_failed_statements(start_cluster) -> None:
+    check_failed_statements(start_cluster, HARMLESS_STATEMENTS + CHANGING_STATEMENTS, SCHEMA)

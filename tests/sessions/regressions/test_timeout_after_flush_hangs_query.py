@@ -54,8 +54,8 @@ def test_query_behind_a_flush_sees_acknowledged_commits(shared_cluster: Cluster)
             assert run_batch(client, build_query("SELECT count(*) FROM orders"))[0] == str(row_count)
 
 
-@pytest.mark.parametrize(("sql", "expected_sqlstate"), [("SELECT 1", "57014"), ("TABLE absent", "58000")])
-def test_query_behind_a_flush_needs_the_catalog_lease(cluster: Cluster, sql: str, expected_sqlstate: str) -> None:
+@pytest.mark.parametrize(("sql", "expected_reply"), [("SELECT 1", ["57014", "I"]), ("TABLE absent", ["58000"])])
+def test_query_behind_a_flush_needs_the_catalog_lease(cluster: Cluster, sql: str, expected_reply: list[str]) -> None:
     with WireClient(cluster.get_postgres_url()) as client:
         client.log_in(statement_timeout="3000")
         client.exchange_messages(build_call("SELECT") + FLUSH, b"C")
@@ -64,6 +64,6 @@ def test_query_behind_a_flush_needs_the_catalog_lease(cluster: Cluster, sql: str
         try:
             # The node's catalog lease lasts 500 ms.
             time.sleep(1)
-            assert run_batch(client, build_query(sql)) == [expected_sqlstate, "I"]
+            assert run_batch(client, build_query(sql)) == expected_reply
         finally:
             cluster.resume_node(*paused_nodes)

@@ -3,7 +3,7 @@
 from contextlib import ExitStack
 
 from harness.wire import FLUSH, SYNC, WireClient, build_message, build_query
-from sessions.regressions.test_pipeline_runs_after_refused_set_role import suspend_catalog_lease
+from sessions.failed_batches import suspend_catalog_lease
 from sessions.test_refused_batches import build_call, run_batch
 
 BATCHES = {

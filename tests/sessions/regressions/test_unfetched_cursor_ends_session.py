@@ -1,10 +1,10 @@
-"""A cursor whose DECLARE has succeeded is no refused statement, even if the client has not fetched from it."""
+"""A cursor whose DECLARE has succeeded outlasts a timeout in a savepoint, also before its first FETCH."""
 
 from contextlib import ExitStack
 
 from harness import Cluster
 from harness.wire import WireClient, build_query
-from sessions.regressions.test_pipeline_runs_after_refused_set_role import suspend_catalog_lease
+from sessions.failed_batches import suspend_catalog_lease
 from sessions.test_refused_batches import run_batch, summarize_reply
 
 SCHEMA = """CREATE FUNCTION count_rows(table_name text) RETURNS bigint LANGUAGE plpgsql AS $$

@@ -1,12 +1,6 @@
-"""An overload that fails a plain SELECT closes no connection, whatever triggers other tables have."""
+"""What follows a statement that fails in a queue does not depend on triggers, defaults, policies or views."""
 
-import pytest
-
-from harness import Cluster
-from harness.wire import WireClient, build_query
-from sessions.regressions.test_pipeline_runs_after_refused_set_role import refuse_batches
-from sessions.regressions.test_refused_set_ends_session import run_until_admitted
-from sessions.test_refused_batches import MAX_BACKENDS
+from sessions.failed_batches import check_failed_statements
 
 SCHEMA = """
 CREATE TABLE customers (id int PRIMARY KEY); CREATE TABLE products (id int PRIMARY KEY);
@@ -26,50 +20,23 @@ CREATE VIEW secret_view AS TABLE secrets;
 CREATE FUNCTION audit_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE current_query(); END $$;
 CREATE EVENT TRIGGER audit_ddl ON ddl_command_end EXECUTE FUNCTION audit_ddl()
 """
+STATEMENTS = [
+    "SELECT 1",
+    "SELECT * FROM orders JOIN customers ON customer = customers.id, visits",
+    "TABLE order_view",
+    "SELECT count_orders()",
+    "INSERT INTO orders_audit VALUES (1)",
+    "DELETE FROM products",
+    "DO $$ BEGIN UPDATE orders_audit -- all rows\n SET id = 1; END $$",
+    "SELECT add_order()",
+    "DELETE FROM sales",
+    "DELETE FROM customers",
+    "INSERT INTO visits DEFAULT VALUES",
+    "TABLE secret_view",
+    "CREATE SCHEMA other",
+    "DO $$ BEGIN NULL; -- one\n -- two\n SET ROLE postgres; END $$",
+]
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(start_shared_cluster) -> Cluster:
-    settings = {"settings.max_backends": MAX_BACKENDS, "settings.max_queue_wait_ms": 1000}
-    cluster = start_shared_cluster(settings, computes=1)
-    with WireClient(cluster.get_postgres_url()) as client:
-        client.log_in()
-        assert run_until_admitted(client, SCHEMA)[-2:] == ["CREATE EVENT TRIGGER", "I"]
-    return cluster
-
-
-def query_after_refusal(cluster: Cluster, refused_statements: list[str]) -> list[str]:
-    with WireClient(cluster.get_postgres_url()) as client:
-        client.log_in()
-        refuse_batches(cluster, client, [build_query(sql) for sql in refused_statements])
-        return run_until_admitted(client, "SELECT 2")
-
-
-def test_statements_that_reach_no_change_keep_session(shared_cluster: Cluster):
-    statements = [
-        "SELECT 1",
-        "SELECT * FROM orders JOIN customers ON customer = customers.id, visits",
-        "TABLE order_view",
-        "SELECT count_orders()",
-        "INSERT INTO orders_audit VALUES (1)",
-        "DELETE FROM products",
-        "DO $$ BEGIN UPDATE orders_audit -- all rows\n SET id = 1; END $$",
-    ]
-    assert query_after_refusal(shared_cluster, statements) == ["2", "SELECT 1", "I"]
-
-
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT add_order()",
-        "DELETE FROM sales",
-        "DELETE FROM customers",
-        "INSERT INTO visits DEFAULT VALUES",
-        "TABLE secret_view",
-        "CREATE SCHEMA other",
-        "DO $$ BEGIN NULL; -- one\n -- two\n SET ROLE postgres; END $$",
-    ],
-    ids=["function and view", "parent", "foreign key action", "default", "policy", "event trigger", "comments"],
-)
-def test_statement_that_may_reach_change_ends_session(shared_cluster: Cluster, sql: str):
-    assert query_after_refusal(shared_cluster, [sql]) == ["40001"]
+def test_failed_statements(start_cluster):
+    check_failed_statements(start_cluster, STATEMENTS, SCHEMA)

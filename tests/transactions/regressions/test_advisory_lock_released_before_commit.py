@@ -86,7 +86,13 @@ def test_unlock_waits_for_a_commit_with_an_unknown_outcome(start_cluster):
             time.sleep(0.5)
         assert get_summary(first_commit) in ("08007", "COMMIT")
         assert get_summary(second_refund) in ("RESET", "08007", "40001", "58000")
-        wait_until(lambda: second.run(refund) == "RESET", "the release of the lock")
+
+        def repeat_refund() -> bool:
+            if second.connection.closed:
+                second.connect()
+            return second.run(refund) == "RESET"
+
+        wait_until(repeat_refund, "the release of the lock", ignored_errors=(psycopg.OperationalError,))
     assert cluster.query("SELECT count(*) FROM refunds") == [(1,)]
 
 

@@ -108,7 +108,7 @@ def run_retry_after_savepoint(cluster: Cluster, is_release_late: bool) -> None:
             second.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 1")
             expected_balance += 1
         with suppress(psycopg.errors.SerializationFailure):
-            if first.execute("COMMIT").statusmessage == "COMMIT":
+            if not first.closed and first.execute("COMMIT").statusmessage == "COMMIT":
                 expected_balance += 100
         [(balance,)] = second.execute("SELECT balance FROM accounts").fetchall()
         time.sleep(4)

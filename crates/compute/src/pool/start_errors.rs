@@ -13,7 +13,7 @@ const TRANSIENT_SQLSTATES: [&str; 5] = ["40", "53", "55P03", "57", "58000"];
 pub const TOO_MANY_CONNECTIONS: &str = "53300";
 
 pub enum GrantError {
-    /// The batch fails, and the session continues.
+    /// The batch fails as at any limit of the node.
     Statement(Box<ErrorResponse>),
     /// The session ends with this message.
     Session(Bytes),

@@ -149,7 +149,7 @@ impl PooledSession {
                 if let Err(failure) = Box::pin(self.commit_block(block, batch)).await {
                     let earlier_replies = iter_messages(&output).take_while(|message| message.tag != b'C');
                     let valid_bytes = earlier_replies.map(|message| message.bytes.len()).sum();
-                    output = self.fail_batch(&output[..valid_bytes], &failure.into_response()?);
+                    output = self.fail_batch(&output[..valid_bytes], &failure.into_response()?)?;
                     counter = SessionCounter::Rollbacks;
                 }
                 self.release_block();

@@ -9,10 +9,9 @@ use super::{End, PooledSession, READY_FOR_QUERY};
 use crate::notifications::Listener;
 
 impl PooledSession {
-    /// A refusal holds back earlier output, which may end inside a transaction.
     #[inline]
     pub(super) fn can_send_notifications(&self) -> bool {
-        self.session.listener.get().is_some() && !self.state.is_in_transaction && self.refusal.is_none()
+        self.session.listener.get().is_some() && !self.state.is_in_transaction
     }
 
     /// Sends the queued notifications, or ends the session if it has lost one.

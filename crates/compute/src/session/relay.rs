@@ -43,8 +43,6 @@ pub struct Relay {
     is_backend_ready: bool,
     /// The last message is one of COPY. After an error PostgreSQL skips those, and only a Flush lets the backend end the stream.
     ends_with_copy_message: bool,
-    /// The backend fails every further statement, so the stream must end.
-    pub is_refused: bool,
     /// The statements that the forwarded messages parse or close.
     pub changed_names: Vec<Bytes>,
 }
@@ -72,9 +70,8 @@ impl Relay {
     ) -> io::Result<()> {
         loop {
             // A draining node ends a session only between two batches.
-            let should_end = self.is_refused
-                || session.is_draining()
-                || self.changed_names.len() + batch.unnamed_changes.len() > MAX_CHANGE_COUNT;
+            let should_end =
+                session.is_draining() || self.changed_names.len() + batch.unnamed_changes.len() > MAX_CHANGE_COUNT;
             let is_stopped = self.inspect_messages(input, handle, batch, should_end);
             if self.has_terminate_message {
                 session.record_end_cause(EndCause::TerminateMessage);

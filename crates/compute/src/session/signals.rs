@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use rustix::process;
 use tokio_util::task::AbortOnDropHandle;
-use waterline_ipc::dispatch::INPUT_PAUSE;
 
 use super::End;
 use crate::frontend::wire::ErrorResponse;
@@ -16,8 +15,10 @@ use crate::pool::{BatchQueue, GrantError};
 
 /// How long a terminated backend has to send its last message.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
-/// The SQLSTATE of the only deadline that ends the session.
+/// The SQLSTATE of the only deadline that ends the session in every wait.
 const TRANSACTION_TIMEOUT: &str = "25P04";
+/// The SQLSTATE of `statement_timeout` and of a cancel request.
+pub const QUERY_CANCELED: &str = "57014";
 
 pub struct Signals {
     session: Arc<Session>,
@@ -57,7 +58,7 @@ impl From<GrantError> for Interruption {
 }
 
 pub fn build_cancellation() -> Box<ErrorResponse> {
-    Box::new(ErrorResponse::error("57014", "canceling statement due to user request"))
+    Box::new(ErrorResponse::error(QUERY_CANCELED, "canceling statement due to user request"))
 }
 
 fn build_termination() -> End {
@@ -177,13 +178,8 @@ impl Deadline {
         (timeout_ms > 0).then(build)
     }
 
-    /// Has no effect if the deadline is later than `time`.
-    pub fn postpone_to(&mut self, time: tokio::time::Instant) {
-        self.time = self.time.max(time);
-    }
-
     pub fn for_statement(timeout_ms: u32) -> Option<Self> {
-        Self::new(timeout_ms.into(), "57014", "canceling statement due to statement timeout")
+        Self::new(timeout_ms.into(), QUERY_CANCELED, "canceling statement due to statement timeout")
     }
 
     pub fn for_transaction(start_time: tokio::time::Instant, timeout_ms: u32) -> Self {
@@ -196,13 +192,6 @@ impl Deadline {
 
     pub fn for_lock(timeout_ms: u32) -> Option<Self> {
         Self::new(timeout_ms.into(), "55P03", "canceling statement due to lock timeout")
-    }
-
-    /// Allows the time that it takes to see a pause of the input.
-    pub fn for_exhaustion() -> Option<Self> {
-        let message =
-            "all backends of max_backends are held by sessions that are idle in a transaction block or pinned";
-        Self::new(INPUT_PAUSE.as_millis() as u64, "53300", message)
     }
 
     pub fn for_queue(timeout_ms: u64) -> Option<Self> {

@@ -44,7 +44,9 @@ use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
 pub use self::apply::launcher::{describe_process, wait_for_latch};
-pub use self::apply::lease_checks::{check_lease, is_catalog_unconfirmed, is_peer_session, wait_for_catalog_lease};
+pub use self::apply::lease_checks::{
+    check_lease, is_catalog_check_incomplete, is_catalog_unconfirmed, is_peer_session, wait_for_catalog_lease,
+};
 use self::apply::{build_checks, fixed_catalog, launcher, lease_checks};
 pub use self::locks::dependencies::lock_stored_types;
 pub use self::locks::fence::{fence_writers, get_wait_policy};

@@ -60,15 +60,18 @@ pub unsafe fn is_peer_session() -> bool {
 
 /// Returns whether the current message found no lease and has yet to pass its check, or began on an outdated catalog.
 pub unsafe fn is_catalog_unconfirmed() -> bool {
-    let found_no_lease =
-        crate::session::pool::is_pooled() || WAITED_TIMESTAMP.get() == pg_sys::GetCurrentStatementStartTimestamp();
-    found_no_lease && is_unchecked() || freshness::find_change_missed_by_statement().is_some()
+    crate::session::pool::is_pooled() && is_unchecked() || is_catalog_check_incomplete()
+}
+
+/// Like `is_catalog_unconfirmed`, but false before the message's check has begun, and so for the statements that are exempt from it.
+pub unsafe fn is_catalog_check_incomplete() -> bool {
+    WAITED_TIMESTAMP.get() == pg_sys::GetCurrentStatementStartTimestamp() && is_unchecked()
+        || freshness::find_change_missed_by_statement().is_some()
 }
 
 /// Must run before a statement or a function call has an effect or a result. `utility_statement` is null for any other.
 #[inline]
 pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
-    crate::session::pool::refusal::check_refusal(utility_statement);
     if observe_new_input() {
         crate::session::pool::begin_unflushed_message();
     }
@@ -76,9 +79,9 @@ pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
     if is_unchecked() && utility_statement.as_ref().is_none_or(|node| !exempt_types.contains(&node.type_)) {
         if !get_state().freshness.has_lease() {
             WAITED_TIMESTAMP.set(pg_sys::GetCurrentStatementStartTimestamp());
-            crate::session::pool::interrupts::check_statement_start(utility_statement);
-            freshness::wait_for_confirmation();
-            crate::session::pool::interrupts::record_timed_wait();
+            crate::session::pool::interrupts::time_catalog_wait(utility_statement, || {
+                freshness::wait_for_confirmation()
+            });
             pg_sys::AcceptInvalidationMessages();
         }
         freshness::check_statement_catalog();

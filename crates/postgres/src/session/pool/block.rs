@@ -75,16 +75,6 @@ pub unsafe fn find_portal_context() {
     PORTAL_PARENT_CONTEXT.set(context.expect("PostgreSQL has enabled its portal manager"));
 }
 
-/// Also works in a dedicated backend.
-pub unsafe fn iter_portals<'a>() -> impl Iterator<Item = &'a pg_sys::PortalData> {
-    if PORTAL_PARENT_CONTEXT.get().is_null() {
-        find_portal_context();
-    }
-    // A portal's name identifies its context.
-    let names = iter_child_contexts(PORTAL_PARENT_CONTEXT.get()).map(|context| (*context).ident);
-    names.chain([c"".as_ptr()]).filter_map(|name| pg_sys::GetPortalByName(name).as_ref())
-}
-
 pub fn set_slot_index(index: Option<u32>) {
     SLOT_INDEX.set(index);
 }

@@ -1,4 +1,8 @@
-//! Makes errors fatal between batches, independently of the session's `exit_on_error`.
+//! Decides which errors end the session, independently of its `exit_on_error`.
+//!
+//! **Invariant.** No statement runs after one that an outage or an unconfirmed catalog has failed, since it may depend on that one's
+//! role or settings. After one that `statement_timeout` or a cancel request has failed before its start, no batch runs that had
+//! arrived by then. Every error between two batches is fatal too.
 //!
 //! `ExitOnAnyError` is that parameter's variable in PostgreSQL. A pooled backend gives the parameter a variable of its own, so that
 //! it can be read and assigned inside `with_fatal_errors`.
@@ -7,12 +11,20 @@ use std::cell::Cell;
 use std::ffi::c_void;
 
 use pgrx::pg_sys;
+use waterline_ipc::dispatch::CANCELED_PIPELINE_MESSAGE;
 
+use super::output::find_field;
 use super::settings::find_parameter;
+use super::{interrupts, protocol};
+use crate::ddl;
+use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
+use crate::transaction::speculation::RAISE_ROUTINE;
 
 static EXIT_ON_ERROR: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static ARE_ERRORS_FATAL: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// See `Completion::was_canceled_before_start`.
+static WAS_CANCELED_BEFORE_START: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 /// Must run before the first `with_fatal_errors`.
 pub unsafe fn install_hooks() {
@@ -36,4 +48,47 @@ pub unsafe fn with_fatal_errors<T>(function: impl FnOnce() -> T) -> T {
     ARE_ERRORS_FATAL.set(were_errors_fatal);
     pg_sys::ExitOnAnyError = were_errors_fatal || EXIT_ON_ERROR.get();
     result
+}
+
+/// Must run before the `body` of an ErrorResponse is sent, so after every exception handler. Returns only if the session continues.
+pub unsafe fn observe_error(body: &[u8]) {
+    if find_field(body, b'V') != b"ERROR" || find_field(body, b'R') == RAISE_ROUTINE {
+        return;
+    }
+    match find_field(body, b'C') {
+        b"57014" => WAS_CANCELED_BEFORE_START.set(interrupts::is_timeout_shortened() || ddl::is_catalog_unconfirmed()),
+        sqlstate if is_session_ending_error(sqlstate) => {
+            let fields = body.split(|&byte| byte == 0).map(|field| match field {
+                [b'S', ..] => b"SFATAL",
+                [b'V', ..] => b"VFATAL",
+                _ => field,
+            });
+            protocol::exit_with_error(&fields.collect::<Vec<_>>().join(&0));
+        }
+        _ => {}
+    }
+}
+
+unsafe fn is_session_ending_error(sqlstate: &[u8]) -> bool {
+    sqlstate == b"58000"
+        || matches!(sqlstate, [b'4', b'0', ..] | [b'5', b'7' | b'8', ..]) && ddl::is_catalog_check_incomplete()
+}
+
+/// Must run before each ReadyForQuery of a backend that reads its socket. The gateway checks the input that it has not forwarded.
+#[inline]
+pub unsafe fn check_no_later_batch() {
+    if WAS_CANCELED_BEFORE_START.get() && protocol::has_later_batch() {
+        with_fatal_errors::<()>(|| Report::new("57014", CANCELED_PIPELINE_MESSAGE).raise());
+    }
+}
+
+#[inline]
+pub fn was_canceled_before_start() -> bool {
+    WAS_CANCELED_BEFORE_START.get()
+}
+
+/// Returns whether a statement was canceled before its start since the last call.
+#[inline]
+pub fn take_cancellation_flag() -> bool {
+    WAS_CANCELED_BEFORE_START.take()
 }

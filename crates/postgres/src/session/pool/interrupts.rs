@@ -69,13 +69,28 @@ pub fn is_timeout_shortened() -> bool {
     IS_TIMEOUT_SHORTENED.get()
 }
 
-/// Must run after a wait for the catalog lease during which the statement's timer was already running.
-pub unsafe fn record_timed_wait() {
+/// Runs a statement's `wait` for the catalog lease, after PostgreSQL has started its timer. `utility_statement` is null for any other.
+pub unsafe fn time_catalog_wait(utility_statement: *const pg_sys::Node, wait: impl FnOnce()) {
+    check_statement_start(utility_statement);
+    // PostgreSQL's SET does not reach its timeout, and clients rely on that.
+    if changes_session_settings(utility_statement) && get_timeout_active(STATEMENT_TIMEOUT) {
+        disable_timeout(STATEMENT_TIMEOUT, false);
+        wait();
+        return enable_timeout_after(STATEMENT_TIMEOUT, pg_sys::StatementTimeout);
+    }
+    wait();
     if get_timeout_active(STATEMENT_TIMEOUT) {
         let remaining_ms = (get_timeout_finish_time(STATEMENT_TIMEOUT) - pg_sys::GetCurrentTimestamp()) / 1000;
         IS_TIMEOUT_SHORTENED.set(is_timeout_shortened() || 2 * remaining_ms <= pg_sys::StatementTimeout.into());
     } else if get_timeout_indicator(STATEMENT_TIMEOUT, false) {
         IS_TIMEOUT_SHORTENED.set(true);
+    }
+}
+
+unsafe fn changes_session_settings(utility_statement: *const pg_sys::Node) -> bool {
+    match utility_statement.as_ref().map(|utility| utility.type_) {
+        Some(NodeTag::T_VariableSetStmt) => !(*utility_statement.cast::<pg_sys::VariableSetStmt>()).is_local,
+        tag => tag == Some(NodeTag::T_DiscardStmt),
     }
 }
 

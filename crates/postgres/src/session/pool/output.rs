@@ -8,7 +8,7 @@ use bytes::{BufMut, Bytes};
 use waterline_ipc::dispatch::{BackendEvent, MessagePosition};
 
 use super::protocol::READY_FOR_QUERY;
-use super::{checks, refusal, unnamed, unprepared};
+use super::{checks, unnamed, unprepared};
 use crate::pg::local::BackendLocal;
 use crate::transaction::speculation;
 
@@ -205,10 +205,7 @@ pub fn put_message(message_type: u8, body: &[u8]) {
         // SAFETY: PostgreSQL has just started the message's portal.
         BIND_COMPLETE => unsafe { unprepared::complete_bind() },
         // SAFETY: no statement is running.
-        READY_FOR_QUERY => unsafe {
-            unprepared::end_messages();
-            refusal::end_recording();
-        },
+        READY_FOR_QUERY => unsafe { unprepared::end_messages() },
         _ => {}
     }
     if message_type == NOTICE_RESPONSE
@@ -237,8 +234,6 @@ pub fn put_message(message_type: u8, body: &[u8]) {
             output.is_in_prefix = false;
             output.failed_messages.push(position);
             super::block::record_error(find_field(body, b'C'));
-            // SAFETY: PostgreSQL is reporting the error of a batch.
-            unsafe { refusal::observe_error(body) };
         }
         _ => output.position.advance_past_reply(message_type),
     }

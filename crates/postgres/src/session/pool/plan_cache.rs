@@ -141,10 +141,6 @@ pub unsafe fn check_catalog_position() {
 #[pg_guard]
 unsafe extern "C-unwind" fn set_config(call: FunctionCallInfo) -> Datum {
     super::record_settings_change();
-    let is_local = (*call).args.as_slice(3)[2];
-    if is_local.isnull || is_local.value.value() == 0 {
-        super::refusal::record_assignment();
-    }
     let result = pg_sys::set_config_by_name(call);
     super::check_changed_settings();
     result

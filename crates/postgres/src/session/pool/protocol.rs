@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pgrx::{pg_guard, pg_sys};
+use waterline_ipc::dispatch::IGNORED_MESSAGE_TYPES;
 
+use super::fatal_errors;
 use super::output::{ERROR_RESPONSE, NOTICE_RESPONSE};
-use super::refusal;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
 
@@ -22,6 +23,8 @@ pub const SYNC_BYTES: usize = 5;
 const MAX_UNFLUSHED_BYTES: usize = 8 << 10;
 /// The send buffer never shrinks, so a larger message is sent in blocking writes.
 const MAX_BUFFERED_MESSAGE_BYTES: usize = 64 << 20;
+/// `PQ_LARGE_MESSAGE_LIMIT`.
+const MAX_MESSAGE_BYTES: c_int = (1 << 30) - 2;
 
 /// `PQcommMethods` in `libpq/libpq.h`.
 #[repr(C)]
@@ -45,6 +48,14 @@ unsafe extern "C" {
     fn waterline_set_port_input(input: *const u8, byte_count: usize);
     fn waterline_count_port_input() -> usize;
     fn waterline_get_port_socket() -> c_int;
+}
+
+unsafe extern "C-unwind" {
+    fn pq_startmsgread();
+    fn pq_endmsgread();
+    fn pq_peekbyte() -> c_int;
+    fn pq_getbyte() -> c_int;
+    fn pq_getmessage(buffer: pg_sys::StringInfo, max_bytes: c_int) -> c_int;
 }
 
 static NEXT_AUTHENTICATION_HOOK: BackendLocal<Cell<AuthenticationHook>> = BackendLocal::new(Cell::new(None));
@@ -95,12 +106,38 @@ unsafe fn wait_for_socket(socket_event: u32, wait_event: u32) {
     pg_sys::ResetLatch(pg_sys::MyLatch);
 }
 
-/// Waits until PostgreSQL has input to read, and meanwhile absorbs signal barriers and handles a termination.
-pub unsafe fn wait_for_input_or_exit() {
-    while !wait_for_input(Duration::ZERO) {
-        wait_for_socket(pg_sys::WL_SOCKET_READABLE, pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ);
-        pgrx::check_for_interrupts!();
+/// Must run between two batches. Discards the messages that have no effect there, and returns whether another batch has arrived.
+pub unsafe fn has_later_batch() -> bool {
+    let buffer = pg_sys::makeStringInfo();
+    while wait_for_input(Duration::ZERO) {
+        call_guarded!(pq_startmsgread());
+        let tag = u8::try_from(call_guarded!(pq_peekbyte())).ok();
+        if !tag.is_some_and(|tag| IGNORED_MESSAGE_TYPES.contains(&tag)) {
+            call_guarded!(pq_endmsgread());
+            return tag.is_some_and(|tag| tag != b'X');
+        }
+        call_guarded!(pq_getbyte());
+        // As in PostgreSQL, a truncated message or an invalid length ends the session.
+        if call_guarded!(pq_getmessage(buffer, MAX_MESSAGE_BYTES)) != 0 {
+            exit_without_message(0);
+        }
     }
+    false
+}
+
+/// Sends the ErrorResponse `body`, whose severity must be FATAL, and ends the process.
+pub unsafe fn exit_with_error(body: &[u8]) -> ! {
+    let methods = *PqCommMethods;
+    call_guarded!((methods.put_message)(ERROR_RESPONSE as c_char, body.as_ptr().cast(), body.len()));
+    call_guarded!((methods.flush)());
+    exit_without_message(1)
+}
+
+/// PostgreSQL does the same when it loses its client.
+pub unsafe fn exit_without_message(exit_code: c_int) -> ! {
+    pg_sys::whereToSendOutput = pg_sys::CommandDest::DestNone;
+    pg_sys::proc_exit(exit_code);
+    unreachable!("proc_exit does not return")
 }
 
 unsafe fn set_methods(methods: ProtocolMethods) {
@@ -144,12 +181,12 @@ unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *c
         return put_blocking();
     }
     match message_type as u8 {
-        ERROR_RESPONSE => refusal::observe_error(std::slice::from_raw_parts(body.cast(), length)),
+        ERROR_RESPONSE => fatal_errors::observe_error(std::slice::from_raw_parts(body.cast(), length)),
         READY_FOR_QUERY => {
             crate::transaction::temporary_tables::update_disk_usage();
             super::interrupts::clear_shortened_timeout();
-            refusal::end_recording();
-            refusal::end_refusal_at_pause();
+            fatal_errors::check_no_later_batch();
+            fatal_errors::take_cancellation_flag();
         }
         _ => {}
     }
@@ -213,6 +250,11 @@ unsafe extern "C-unwind" fn put_message(message_type: c_char, body: *const c_cha
         IS_NOTICE_DROPPED.set(true);
     } else {
         let body = if length == 0 { &[] } else { std::slice::from_raw_parts(body.cast::<u8>(), length) };
+        match message_type as u8 {
+            ERROR_RESPONSE => fatal_errors::observe_error(body),
+            READY_FOR_QUERY if !super::is_batch_buffered() => fatal_errors::check_no_later_batch(),
+            _ => {}
+        }
         super::output::put_message(message_type as u8, body);
     }
     0

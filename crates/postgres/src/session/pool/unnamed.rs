@@ -33,17 +33,6 @@ unsafe fn is_unnamed_plan(plan: &CachedPlanSource) -> bool {
     plan.query_context.as_ref().is_some_and(|context| CStr::from_ptr(context.name) == c"unnamed prepared statement")
 }
 
-/// Returns the unnamed statement, unless PostgreSQL has analyzed it again since its Parse. Also works in a dedicated backend.
-pub unsafe fn find_unnamed_plan<'a>() -> Option<&'a CachedPlanSource> {
-    if PLAN_LIST_HEAD.get().is_null() {
-        find_plan_list();
-    }
-    let head = PLAN_LIST_HEAD.get();
-    let nodes = std::iter::successors(Some((*head).prev), |&node| Some((*node).prev)).take_while(|&node| node != head);
-    let mut plans = nodes.map(|node| &*node.byte_sub(offset_of!(CachedPlanSource, node)).cast::<CachedPlanSource>());
-    plans.find(|plan| is_unnamed_plan(plan))
-}
-
 /// Must run before each batch. Returns the message to run for `prefix`. If that is the Parse of a statement with `definition`, it
 /// parses an empty statement instead, which takes no snapshot and succeeds in a failed block.
 pub fn prepare_prefix(prefix: Bytes, definition: Option<Bytes>) -> Bytes {

@@ -33,11 +33,6 @@ pub struct ConstraintForm {
 }
 
 impl ConstraintForm {
-    /// Returns whether this is a foreign key with CASCADE, SET NULL or SET DEFAULT.
-    pub fn has_writing_action(&self) -> bool {
-        self.foreign_key_types[..2].iter().any(|action| b"cnd".contains(action))
-    }
-
     /// Only CHECK and NOT NULL constraints pass to inheritance children.
     pub fn is_inheritable(&self) -> bool {
         matches!(self.contype, b'c' | b'n') && !self.connoinherit
