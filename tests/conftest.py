@@ -33,8 +33,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_configure(config: pytest.Config) -> None:
     costs.register_plugin(config)
-    # The workers inherit these variables. Otherwise each import of NumPy starts a spinning thread for each core.
+    # The workers inherit these variables. By default, importing NumPy and closing an ADBC connection use every core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    os.environ.setdefault("GOMAXPROCS", "2")
     if TEMPLATE_CACHE_VARIABLE not in os.environ:
         directory = tempfile.TemporaryDirectory(prefix="waterline-templates-", ignore_cleanup_errors=True)
         config.add_cleanup(directory.cleanup)

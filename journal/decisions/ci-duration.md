@@ -18,6 +18,7 @@ without weakening a test. No phase had been timed. All figures below are from a 
 | `local start` polls one pending node, `local stop` reads `/proc` once for each stage, and the bootstrap gets little shared memory | Start and stop: 7.2 / 6.3 / 6.3 CPU seconds became 6.3 / 5.3 / 5.8; 3.6 / 3.7 / 3.4 s became 3.2 / 3.1 / 3.1 |
 | A template cache replaces `initdb` and the bootstrap script | Those became 3.5 / 3.3 / 3.1 CPU seconds and 1.8 / 2.0 / 1.9 s |
 | DuckDB checks the signatures once in each process | Loading the extensions: 0.5 CPU seconds became 0.005 |
+| The ADBC driver gets two threads, since its cost was in closing a connection | A query on a new connection: 53 / 55 ms of the client's CPU time became 26 / 27 |
 | Stock servers use the template cache | One `initdb` each; not timed |
 | CI works in a directory that persists, with `target/` and `.tools/` | The dependencies' build and the tools' installation |
 | Clippy beside the build, the Rust tests beside pytest | Their durations |
@@ -32,6 +33,12 @@ CI copies the checkout by content and does not share a target directory between 
 the tools. A copy at a fixed path gives changed files a new time, so no stale artifact can pass.
 
 Each worker has its own session. With Linux's autogroups, all workers together had the CPU share of one node.
+
+Four files that allow a delay of only a second or two run last, as the load falls. Reserving cores for them would cost an eighth of the machine. With these changes, 160 random
+regression files (645 passing tests) had no failure at load averages of 220 to 510. They took 4,353 s and 4,427 CPU seconds on six shared cores, which overstates both: one
+test took 49 s there and 18 s elsewhere. One other test failed, because it replaced a running cluster's configuration file without a rename.
+
+`tests/costs.csv` began with these samples, and with estimates for `test_faults.py` and `test_rolling_upgrade.py`.
 
 ## Rejected
 

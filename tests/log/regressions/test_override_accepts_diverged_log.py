@@ -39,10 +39,10 @@ def check_override_fails(cluster: Cluster, unreplicated_count: int) -> None:
         pytest.fail(f"the override succeeded; {sql} gives {[cluster.query(sql, engine, 1) for engine in ENGINES]}")
 
 
-def test_override_fails_for_a_long_unreplicated_suffix(start_cluster):
-    # In about one attempt of three the commits do not reach the old leader's disk in time.
-    for _ in range(4):
-        check_override_fails(start_cluster(), unreplicated_count=100)
+# In about one attempt of three the commits do not reach the old leader's disk in time.
+@pytest.mark.parametrize("attempt", range(4))
+def test_override_fails_for_a_long_unreplicated_suffix(cluster, attempt):
+    check_override_fails(cluster, unreplicated_count=100)
 
 
 def test_log_without_an_unreplicated_suffix_control(cluster):
