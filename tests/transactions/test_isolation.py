@@ -171,7 +171,7 @@ def test_row_lock_wait_names_its_blockers(shared_cluster: Cluster) -> None:
             holder.run_checked("BEGIN; SELECT FROM counters FOR SHARE")
         delete = waiter.start_blocked("DELETE FROM counters")
         sql = f"SELECT wait_event, pg_blocking_pids(pid) FROM pg_stat_activity WHERE pid = {waiter.pid}"
-        assert local_holder.run(sql) == f"transactionid,{{0,{local_holder.pid}}}"
+        assert local_holder.run(sql) == "transactionid,{{{},{}}}".format(*sorted([local_holder.pid, remote_holder.pid]))
         for holder in (local_holder, remote_holder):
             holder.run_checked("COMMIT")
         assert get_summary(delete) == "DELETE 1"

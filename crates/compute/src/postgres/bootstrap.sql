@@ -32,6 +32,36 @@ REVOKE ALL ON FUNCTION waterline.describe_published_table FROM PUBLIC;
 
 ALTER EXTENSION waterline ADD FUNCTION waterline.describe_published_table;
 
+CREATE FUNCTION waterline.describe_waits() RETURNS TABLE (participant text, pid integer, holder text)
+LANGUAGE c AS 'libwaterline', 'waterline_describe_waits';
+
+-- ADD records the privileges as the initial ones. pg_dump would write out a later GRANT or REVOKE.
+REVOKE ALL ON FUNCTION waterline.describe_waits FROM PUBLIC;
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.describe_waits;
+
+CREATE FUNCTION waterline.list_cluster_activity() RETURNS TABLE (node text, entry pg_stat_activity)
+LANGUAGE c AS 'libwaterline', 'waterline_list_cluster_activity';
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.list_cluster_activity;
+
+CREATE VIEW waterline.cluster_activity AS SELECT node, (entry).* FROM waterline.list_cluster_activity();
+
+GRANT SELECT ON waterline.cluster_activity TO PUBLIC;
+
+ALTER EXTENSION waterline ADD VIEW waterline.cluster_activity;
+
+CREATE FUNCTION waterline.list_cluster_locks() RETURNS TABLE (node text, entry pg_locks)
+LANGUAGE c AS 'libwaterline', 'waterline_list_cluster_locks';
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.list_cluster_locks;
+
+CREATE VIEW waterline.cluster_locks AS SELECT node, (entry).* FROM waterline.list_cluster_locks();
+
+GRANT SELECT ON waterline.cluster_locks TO PUBLIC;
+
+ALTER EXTENSION waterline ADD VIEW waterline.cluster_locks;
+
 -- The other two databases are copied again, so that all three have the same catalog.
 ALTER DATABASE template0 IS_TEMPLATE false;
 

@@ -2,6 +2,7 @@
 
 mod activity;
 mod client;
+pub mod cluster;
 mod counters;
 pub mod databases;
 mod login;

@@ -9,6 +9,7 @@ use pgrx::{FromDatum, IntoDatum, pg_guard};
 use waterline_ipc::sessions::{FIRST_SESSION_NUMBER, SessionInfo, SessionRequest, SessionState};
 
 use super::client::{PidMap, get_client, resolve_pid};
+use super::cluster::waits::complete_blocking_pids;
 use super::{gateway, replace_functions};
 use crate::pg::builtin::get_builtin_oid;
 use crate::pg::ffi::call_guarded;
@@ -221,7 +222,8 @@ unsafe fn to_array(pids: Vec<i32>) -> Datum {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn get_blocking_pids(call: FunctionCallInfo) -> Datum {
-    to_array(list_visible_pids(get_pid_argument(call), |pid| list_blocking_pids(pid)))
+    let visible_pid = get_pid_argument(call);
+    to_array(complete_blocking_pids(visible_pid, list_visible_pids(visible_pid, |pid| list_blocking_pids(pid))))
 }
 
 #[pg_guard]

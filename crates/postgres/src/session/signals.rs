@@ -1,4 +1,4 @@
-//! `pg_cancel_backend` and `pg_terminate_backend` for sessions.
+//! `pg_cancel_backend` and `pg_terminate_backend` for the sessions of all compute nodes.
 //!
 //! The gateway delivers the signal, because only it can keep a backend from passing to another session meanwhile.
 
@@ -9,6 +9,7 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_ipc::sessions::SessionRequest;
 
 use super::client::{get_client, iter_backends};
+use super::cluster::forward_signal;
 use super::pids::{call_with_pid, get_pid_argument};
 use super::{gateway, replace_functions};
 use crate::ddl::wait_for_latch;
@@ -55,7 +56,7 @@ pub unsafe fn check_signal_privilege(user: pg_sys::Oid, target_role: u32, error_
 
 enum Target {
     OtherSession(i32),
-    /// PostgreSQL signals this process, or reports that there is none.
+    /// PostgreSQL signals this process, or reports that there is none, unless it is a session of another node.
     Process(i32),
 }
 
@@ -75,7 +76,8 @@ unsafe fn find_target(pid: i32, error_text: &PermissionErrorText) -> Target {
 #[pg_guard]
 unsafe extern "C-unwind" fn cancel_session(call: FunctionCallInfo) -> Datum {
     match find_target(get_pid_argument(call), &CANCEL_ERROR_TEXT) {
-        Target::Process(pid) => call_with_pid(call, pid, pg_sys::pg_cancel_backend),
+        Target::Process(pid) => forward_signal(pid, &format!("pg_cancel_backend({pid})"), Duration::ZERO)
+            .map_or_else(|| call_with_pid(call, pid, pg_sys::pg_cancel_backend), Datum::from),
         Target::OtherSession(number) => (!gateway::send_request(SessionRequest::Cancel(number)).is_empty()).into(),
     }
 }
@@ -87,6 +89,10 @@ unsafe extern "C-unwind" fn terminate_session(call: FunctionCallInfo) -> Datum {
     };
     let number = match find_target(get_pid_argument(call), &TERMINATE_ERROR_TEXT) {
         Target::Process(pid) => {
+            let signal_call = format!("pg_terminate_backend({pid}, {timeout_ms})");
+            if let Some(is_terminated) = forward_signal(pid, &signal_call, Duration::from_millis(timeout_ms)) {
+                return is_terminated.into();
+            }
             let result = call_with_pid(call, pid, pg_sys::pg_terminate_backend);
             if let Some(client) = get_client().filter(|_| pid == pg_sys::MyProcPid) {
                 gateway::send_request(SessionRequest::RecordTermination(client.session_number));

@@ -33,9 +33,16 @@ unsafe extern "C" {
     fn PQisBusy(connection: *mut c_void) -> c_int;
     fn PQgetResult(connection: *mut c_void) -> *mut c_void;
     fn PQresultErrorField(result: *mut c_void, field: c_int) -> *const c_char;
+    fn PQntuples(result: *mut c_void) -> c_int;
+    fn PQnfields(result: *mut c_void) -> c_int;
+    fn PQgetisnull(result: *mut c_void, row_index: c_int, column_index: c_int) -> c_int;
+    fn PQgetvalue(result: *mut c_void, row_index: c_int, column_index: c_int) -> *const c_char;
     fn PQclear(result: *mut c_void);
     fn PQfinish(connection: *mut c_void);
 }
+
+/// The values of a row in text format.
+pub type TextRow = Vec<Option<String>>;
 
 #[derive(Debug)]
 pub enum Failure {
@@ -107,6 +114,25 @@ impl PeerConnection {
 
     /// Waits until the running query, if any, has finished.
     pub unsafe fn finish_query(&mut self, deadline: Instant) -> Result<(), Failure> {
+        self.visit_results(deadline, |_| {})
+    }
+
+    /// Runs `query`, and returns the rows of its last statement.
+    pub unsafe fn fetch_rows(&mut self, query: &str, deadline: Instant) -> Result<Vec<TextRow>, Failure> {
+        let mut rows = Vec::new();
+        self.send_query(query)?;
+        self.visit_results(deadline, |result| {
+            let get_value = |row_index, column_index| {
+                let is_null = PQgetisnull(result, row_index, column_index) != 0;
+                (!is_null).then(|| to_string(PQgetvalue(result, row_index, column_index)))
+            };
+            let get_row = |row_index| (0..PQnfields(result)).map(|index| get_value(row_index, index)).collect();
+            rows = (0..PQntuples(result)).map(get_row).collect();
+        })?;
+        Ok(rows)
+    }
+
+    unsafe fn visit_results(&mut self, deadline: Instant, mut visit: impl FnMut(*mut c_void)) -> Result<(), Failure> {
         loop {
             let flush_status = PQflush(self.handle);
             if flush_status < 0 || PQconsumeInput(self.handle) == 0 {
@@ -127,6 +153,7 @@ impl PeerConnection {
                         _ => Failure::Disconnected(message),
                     });
                 }
+                visit(result);
                 PQclear(result);
             }
             let write_event = if flush_status > 0 { pg_sys::WL_SOCKET_WRITEABLE } else { 0 };

@@ -40,7 +40,7 @@ pub const PEER_WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_MESSAGE_QUEUE_
 /// The supervisor writes these two files to the data directory.
 const PASSWORD_FILE: &str = "waterline.peer_password";
 const CA_CERTIFICATE_FILE: &str = "ca.crt";
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a prepared entry waits for a conflicting transaction, which may need the head of the history to commit.
 pub const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A transaction that has run for longer looks again, before it commits, for nodes that it has no session on.
@@ -212,7 +212,7 @@ fn build_query(request: &PeerRequest) -> String {
     format!("SELECT waterline.serve_peer(pg_catalog.decode('{digits}', 'hex'))")
 }
 
-unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
+pub unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
     let (host, port) = node.address.rsplit_once(':').unwrap_or((&node.address, ""));
     let password = std::fs::read_to_string(PASSWORD_FILE).unwrap_or_default();
     let has_tls = std::fs::exists(CA_CERTIFICATE_FILE).unwrap_or(false);

@@ -11,6 +11,7 @@ use pgrx::pg_sys::{Datum, FunctionCallInfo};
 use crate::access::{index, table};
 use crate::ddl;
 use crate::pg::error::OrRaise;
+use crate::session::cluster;
 use crate::transaction::snapshot;
 
 /// Exports `$name` as a version-1 function, with the record `$info_name` that PostgreSQL looks for.
@@ -37,6 +38,13 @@ export_function!(
     pg_finfo_waterline_describe_published_table,
     super::replication::describe_table
 );
+export_function!(waterline_list_cluster_activity, pg_finfo_waterline_list_cluster_activity, |call| {
+    cluster::list_view_rows(call, "pg_stat_activity")
+});
+export_function!(waterline_list_cluster_locks, pg_finfo_waterline_list_cluster_locks, |call| {
+    cluster::list_view_rows(call, "pg_locks")
+});
+export_function!(waterline_describe_waits, pg_finfo_waterline_describe_waits, cluster::waits::describe_waits);
 export_function!(waterline_get_cluster_id, pg_finfo_waterline_get_cluster_id, |_| {
     pgrx::rust_str_to_text_p(&ddl::peers::nodes::get_cluster_id().or_raise().to_string()).into_pg().into()
 });

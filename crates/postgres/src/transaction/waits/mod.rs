@@ -26,7 +26,7 @@ use crate::transaction::catalog::{shared, store};
 /// What PostgreSQL shows for a wait on a row.
 pub const LOCK_WAIT_EVENT: u32 = pg_sys::PG_WAIT_LOCK | pg_sys::LockTagType::LOCKTAG_TRANSACTION;
 /// Stands for a holder on another node, as it does for a prepared transaction in PostgreSQL.
-const REMOTE_PID: i32 = 0;
+pub const REMOTE_PID: i32 = 0;
 
 pub unsafe fn initialize() {
     table_waits::install_hooks();
