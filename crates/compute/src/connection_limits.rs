@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use waterline_ipc::sessions::{Database, Role};
 use waterline_protocol::{NodeConfig, NodeContext};
 
-use crate::psql::PsqlClient;
+use crate::peer_client::PeerClient;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Logins do not wait for a node for this long after its timeout.
@@ -105,7 +105,7 @@ impl ConnectionLimits {
     }
 
     async fn query_sessions(&self, node: &NodeConfig, database_name: &str) -> Result<Vec<SessionKey>> {
-        let client = PsqlClient { config: &self.context.config, node };
+        let client = PeerClient { config: &self.context.config, node };
         let output = client.run_query(database_name, SESSIONS_QUERY).await?.map_err(anyhow::Error::msg)?;
         Ok(serde_json::from_str(&output)?)
     }

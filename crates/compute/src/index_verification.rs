@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, ensure};
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::{ClusterId, Lsn};
 
-use crate::psql::PsqlClient;
+use crate::peer_client::PeerClient;
 use crate::temporary_node::run_with_temporary_node;
 
 const ACCESS_ERROR_CLASS: &str = "42";
@@ -30,7 +30,7 @@ impl IndexReport {
 }
 
 struct Verifier<'a> {
-    client: PsqlClient<'a>,
+    client: PeerClient<'a>,
     cluster_id: Option<ClusterId>,
     read_lsn: Option<Lsn>,
 }
@@ -44,7 +44,7 @@ pub async fn verify_indexes(
 ) -> IndexReport {
     let mut report = IndexReport::default();
     let mut verify_on_node = async |node: &NodeConfig| {
-        Verifier { client: PsqlClient { config, node }, cluster_id, read_lsn }.verify_databases(&mut report).await
+        Verifier { client: PeerClient { config, node }, cluster_id, read_lsn }.verify_databases(&mut report).await
     };
     let mut result = Err(anyhow!("the cluster has no compute node"));
     if let Some(lsn) = read_lsn {

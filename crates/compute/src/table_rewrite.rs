@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use waterline_protocol::ClusterConfig;
 use waterline_types::TableDescriptor;
 
-use crate::psql::find_running_node;
+use crate::peer_client::find_running_node;
 
 /// Runs VACUUM FULL. Does nothing if no relation of PostgreSQL has the storage `table`.
 pub async fn rewrite_table(config: &ClusterConfig, table: &TableDescriptor) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use waterline_compute::psql::find_running_node;
+use waterline_compute::peer_client::find_running_node;
 use waterline_metadata::verify::{format_table_name, has_table_name};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::analytics::collect_partitions;

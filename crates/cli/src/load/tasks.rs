@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::TryStreamExt;
-use waterline_compute::psql::{PsqlClient, find_running_node};
+use tokio_postgres::error::{DbError, SqlState};
+use waterline_compute::peer_client::{PeerClient, copy_rows, find_running_node, format_refusal};
 use waterline_protocol::{ClusterConfig, Role};
 
 use super::destination::Destination;
@@ -15,7 +16,6 @@ use super::progress::Progress;
 use super::settings::quote_literal;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const UNIQUE_VIOLATION: &str = "23505";
 /// A volatile filter makes COPY insert row by row, so that it reports the line of a duplicate and not the end of a batch.
 const ROW_BY_ROW_FILTER: &str = "WHERE pg_catalog.random() IS NOT NULL";
 /// A node of an earlier release would accept the setting as a placeholder, and let the owner's functions become a superuser.
@@ -29,18 +29,18 @@ pub struct TaskRunner<'a> {
     pub input: &'a Arc<Input>,
 }
 
-/// `report` is the verbose error of psql.
-fn describe_refusal(task: &Task, report: &str) -> InvalidInput {
-    let is_copy_context = |line: &&str| line.trim_start_matches("CONTEXT:  ").starts_with("COPY ");
-    let context = report.lines().skip(1).filter(is_copy_context).find_map(|line| line.split_once(", line "));
+fn describe_refusal(task: &Task, report: &DbError) -> InvalidInput {
+    let context_lines = report.where_().unwrap_or_default().lines();
+    let context = context_lines.filter(|line| line.starts_with("COPY ")).find_map(|line| line.split_once(", line "));
     let context = context.map_or("", |(_, rest)| rest);
     let (digits, column) = context.split_at(context.bytes().take_while(u8::is_ascii_digit).count());
     let location = match digits.parse() {
         Ok(line_number) => task.describe_line(line_number) + column.split(": ").next().unwrap_or_default(),
         Err(_) => format!("{} or later", task.describe_line(2)),
     };
-    let (sqlstate, message) = report.lines().next().and_then(|line| line.split_once(": ")).unwrap_or(("", report));
-    let detail = report.lines().find_map(|line| line.strip_prefix("DETAIL: ")).unwrap_or_default();
+    let (sqlstate, message) = (report.code().code(), report.message().lines().next().unwrap_or_default());
+    let detail =
+        report.detail().and_then(|text| text.lines().next()).map(|line| format!(" {line}")).unwrap_or_default();
     InvalidInput(format!("{location}: {message:.1000} (SQLSTATE {sqlstate}).{detail:.1000}"))
 }
 
@@ -79,7 +79,7 @@ impl TaskRunner<'_> {
         )
     }
 
-    fn format_copy(&self, task: &Task, path: &str, filter: &str) -> String {
+    fn format_copy(&self, task: &Task, filter: &str) -> String {
         let columns: Vec<_> =
             task.file.columns.iter().map(|column| format!("\"{}\"", column.name.replace('"', "\"\""))).collect();
         let (options, delimiter) = (&self.input.options, char::from(self.input.options.delimiter).to_string());
@@ -88,24 +88,27 @@ impl TaskRunner<'_> {
             Format::Parquet(_) => [",", "", "UTF8"].map(quote_literal),
         };
         format!(
-            "\\copy {} ({}) FROM '{}' (FORMAT csv, HEADER, DELIMITER {delimiter}, NULL {null}, ENCODING {encoding}) {filter}",
+            "COPY {} ({}) FROM STDIN (FORMAT csv, HEADER, DELIMITER {delimiter}, NULL {null}, ENCODING {encoding}) {filter}",
             self.destination.name,
-            columns.join(", "),
-            path.replace('\'', "''")
+            columns.join(", ")
         )
     }
 
     /// Tries each compute node in turn, until all have failed and the retry timeout has passed since the first failure.
     async fn run_task(&self, task: &mut Task) -> Result<()> {
         let nodes: Vec<_> = self.config.iter_nodes(Role::Compute).collect();
-        let commands = [self.format_settings(task), self.format_copy(task, "/dev/stdin", "")];
+        let (settings, statement) = (&self.format_settings(task), &self.format_copy(task, ""));
         let (timeout, mut first_failure_time) = (Duration::from_millis(self.config.settings.retry_timeout_ms), None);
         for (attempt, node) in nodes.iter().cycle().skip(task.number as usize % nodes.len()).enumerate() {
-            let client = PsqlClient { config: self.config, node };
-            let failure = match client.run_commands(&self.destination.database, &commands, task.read_csv().await?).await
-            {
+            let client = PeerClient { config: self.config, node };
+            let input = task.read_csv().await?;
+            let run_copy = |session: tokio_postgres::Client| async move {
+                session.batch_execute(settings).await?;
+                copy_rows(&session, statement, input).await
+            };
+            let failure = match client.run_session(&self.destination.database, run_copy).await {
                 Ok(Ok(_)) => break,
-                Ok(Err(report)) if report.starts_with(MISSING_RESTRICTION_REPORT) => {
+                Ok(Err(report)) if format_refusal(&report) == MISSING_RESTRICTION_REPORT => {
                     Err(anyhow::anyhow!("{} runs an earlier release; upgrade it", node.name))
                 }
                 Ok(Err(report)) => Ok(report),
@@ -117,10 +120,12 @@ impl TaskRunner<'_> {
             }
             let is_expired = first_failure_time.get_or_insert_with(Instant::now).elapsed() > timeout;
             match failure {
-                Ok(report) if report.starts_with(UNIQUE_VIOLATION) => {
+                Ok(report) if *report.code() == SqlState::UNIQUE_VIOLATION => {
                     return Err(self.repeat_row_by_row(std::slice::from_mut(task)).await?.into());
                 }
-                Ok(report) if report.starts_with("XX") => anyhow::bail!("{}: {report}", node.name),
+                Ok(report) if report.code().code().starts_with("XX") => {
+                    anyhow::bail!("{}: {}", node.name, format_refusal(&report))
+                }
                 Ok(report) => return Err(describe_refusal(task, &report).into()),
                 Err(error) if is_expired && attempt >= nodes.len() => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
@@ -138,17 +143,27 @@ impl TaskRunner<'_> {
 
     /// Runs `tasks` in one transaction that never commits, so that PostgreSQL reports the duplicate in the last of them.
     async fn repeat_row_by_row(&self, tasks: &mut [Task]) -> Result<InvalidInput> {
-        let directory = tempfile::tempdir()?;
-        let mut commands = vec![self.format_settings(&tasks[0]), "BEGIN".to_owned()];
+        let (settings, mut copies) = (self.format_settings(&tasks[0]), Vec::new());
         for task in &mut *tasks {
-            let path = directory.path().join(task.number.to_string());
-            tokio::fs::write(&path, task.read_csv().await?).await?;
-            commands.push(self.format_copy(task, path.to_str().context("TMPDIR is not UTF-8")?, ROW_BY_ROW_FILTER));
+            copies.push((self.format_copy(task, ROW_BY_ROW_FILTER), task.read_csv().await?));
         }
-        let ((client, _), last_task) = (find_running_node(self.config).await?, &tasks[tasks.len() - 1]);
-        let report = client.run_commands(&self.destination.database, &commands, &[]).await?.err();
-        let report =
-            report.unwrap_or_else(|| format!("{UNIQUE_VIOLATION}: a column default has produced a duplicate key"));
-        Ok(describe_refusal(last_task, &report))
+        let run_copies = |session: tokio_postgres::Client| async move {
+            session.batch_execute(&settings).await?;
+            session.batch_execute("BEGIN").await?;
+            for (statement, input) in copies {
+                copy_rows(&session, &statement, input).await?;
+            }
+            Ok(())
+        };
+        let (client, _) = find_running_node(self.config).await?;
+        let result = client.run_session(&self.destination.database, run_copies).await?;
+        let last_task = &tasks[tasks.len() - 1];
+        Ok(match result {
+            Err(report) => describe_refusal(last_task, &report),
+            Ok(()) => InvalidInput(format!(
+                "{} or later: a column default has produced a duplicate key (SQLSTATE 23505).",
+                last_task.describe_line(2)
+            )),
+        })
     }
 }
