@@ -7,6 +7,7 @@
 pub(crate) mod health;
 mod placement;
 mod replay_lag;
+mod sessions;
 mod shards;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, Result, Se
 use self::health::{Activity, HealthPolicy};
 pub use self::placement::PageServerSite;
 use self::replay_lag::ReplayState;
+use self::sessions::SessionContact;
 use crate::consensus::TICK_MS;
 use crate::node::DiskUsage;
 
@@ -34,8 +36,6 @@ const SUSPICION_TICKS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 * 2 / TICK_MS
 const MAX_HEARTBEAT_GAP_TICKS: u64 = 300 / TICK_MS;
 /// A page server whose request threads have sent no heartbeat for this long is busy or stalled.
 const BUSY_TICKS: u64 = 500 / TICK_MS;
-/// A session for whose row locks others wait gets this fraction of the session timeout.
-const BLOCKING_SESSION_TIMEOUT_DIVISOR: u64 = 5;
 /// The time that others get to find a new leader.
 const DISCOVERY_TICKS: u64 = 300 / TICK_MS;
 /// How long a process that timed out or stalled must work again before it gets its shards back.
@@ -94,7 +94,7 @@ pub(crate) struct Coordinator {
     nodes: BTreeMap<NodeName, NodeRecord>,
     /// Has no key of `nodes`.
     first_contacts: BTreeMap<NodeName, FirstContact>,
-    session_heartbeat_ticks: BTreeMap<SessionId, u64>,
+    session_contacts: BTreeMap<SessionId, SessionContact>,
     /// The servers that `ideal_replicas` was computed for.
     placed_servers: Vec<PageServerSite>,
     ideal_replicas: Vec<Vec<NodeName>>,
@@ -113,16 +113,12 @@ impl Coordinator {
             tick_count: 0,
             nodes: BTreeMap::new(),
             first_contacts: BTreeMap::new(),
-            session_heartbeat_ticks: BTreeMap::new(),
+            session_contacts: BTreeMap::new(),
             placed_servers: Vec::new(),
             ideal_replicas: Vec::new(),
             drain_start_tick: 0,
             committed_lsns: VecDeque::new(),
         }
-    }
-
-    pub fn renew_session(&mut self, session: SessionId) {
-        self.session_heartbeat_ticks.insert(session, self.tick_count);
     }
 
     pub fn record_heartbeat(&mut self, heartbeat: NodeHeartbeat) {
@@ -173,6 +169,8 @@ impl Coordinator {
         let is_suspected = self.has_missed_heartbeat(node);
         if let Some(record) = self.nodes.get_mut(node) {
             record.is_refusing_connections = is_suspected;
+        } else if !self.options.page_servers.iter().any(|server| server.name == *node) {
+            self.record_refusing_client(node);
         } else if is_suspected {
             self.first_contacts.entry(node.clone()).or_insert(FirstContact::RefusedConnection);
         }
@@ -238,24 +236,6 @@ impl Coordinator {
         self.nodes.get(node).is_some_and(|record| {
             !record.heartbeat.ready_shards.is_empty() && self.tick_count - record.original_heartbeat_tick <= BUSY_TICKS
         })
-    }
-
-    fn fence_expired_sessions(&mut self, state: &ControlState) -> Vec<Record> {
-        self.session_heartbeat_ticks.retain(|session, _| state.sessions.contains_key(session));
-        let mut records = Vec::new();
-        for (&session, details) in &state.sessions {
-            let heartbeat_tick =
-                *self.session_heartbeat_ticks.entry(session).or_insert(self.tick_count + DISCOVERY_TICKS);
-            let is_blocked = |record: &NodeRecord| {
-                record.heartbeat.blocking_sessions.contains(&session) && self.has_stable_contact(record)
-            };
-            let divisor = if self.nodes.values().any(is_blocked) { BLOCKING_SESSION_TIMEOUT_DIVISOR } else { 1 };
-            if self.tick_count.saturating_sub(heartbeat_tick) * TICK_MS > self.options.session_timeout_ms / divisor {
-                tracing::info!(%session, client = details.client_name, "fencing a silent session");
-                records.push(Record::FenceSession(session));
-            }
-        }
-        records
     }
 
     fn activate_singleton(&self, state: &ControlState, singleton: SingletonRole, role: Role) -> Option<Record> {

@@ -240,6 +240,29 @@ fn a_session_that_blocks_others_is_fenced_sooner() {
 }
 
 #[test]
+fn a_refused_connection_fences_only_a_silent_blocking_session() {
+    let mut fixture = Fixture::new(1);
+    let client_names = ["compute-0", "compute-1", "compute-2"];
+    let [dead_session, renewed_session, nonblocking_session] = client_names.map(|name| {
+        fixture.state.apply(fixture.state.lsn.next(), &Record::OpenSession { client_name: format!("{name}@host:1") });
+        SessionId(fixture.state.lsn.0)
+    });
+    let refuse_connections = |fixture: &mut Fixture| {
+        client_names.iter().for_each(|&name| fixture.coordinator.report_dead_node(&name.into()));
+        fixture.advance_ms(TICK_MS);
+    };
+    fixture.blocking_sessions = vec![dead_session, renewed_session];
+    fixture.advance_ms(200);
+    refuse_connections(&mut fixture);
+    assert_eq!((fixture.state.sessions.len(), fixture.coordinator.iter_suspected_clients().count()), (3, 0));
+    fixture.advance_ms(140);
+    assert_eq!(fixture.coordinator.iter_suspected_clients().count(), 2);
+    fixture.coordinator.renew_session(renewed_session);
+    refuse_connections(&mut fixture);
+    assert_eq!(fixture.state.sessions.keys().collect::<Vec<_>>(), [&renewed_session, &nonblocking_session]);
+}
+
+#[test]
 fn a_refused_connection_ends_the_wait() {
     let mut fixture = Fixture::new(2);
     fixture.running.remove("pageserver-0");

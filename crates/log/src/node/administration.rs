@@ -146,7 +146,11 @@ impl<S, R> LogNode<S, R> {
     /// Returns the nodes that have just missed a heartbeat, and whose death would call for a failover.
     pub fn list_suspected_nodes(&self) -> Vec<NodeName> {
         match &self.leadership {
-            Some(leadership) => leadership.coordinator.list_suspected_page_servers(),
+            Some(leadership) => {
+                let mut names = leadership.coordinator.list_suspected_page_servers();
+                names.extend(leadership.coordinator.iter_suspected_clients().cloned());
+                names
+            }
             None => self.consensus.get_suspected_leader().cloned().into_iter().collect(),
         }
     }
