@@ -12,7 +12,8 @@ use waterline_types::schema::MOVED_ROWS;
 use waterline_types::versions::deserialize_since;
 use waterline_types::{ClusterIdentity, ControlState, Epoch, Lsn, Result, SequenceId, TableDescriptor, TableId, error};
 
-use super::{Manifest, StagingEdit};
+use super::later_fields::append_version_6_fields;
+use super::{CommitTimes, Manifest, StagingEdit};
 use crate::{DataFile, DeleteFile, FileId, FileInfo, TableFiles};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +60,7 @@ impl NewFiles {
 
 /// The effect of the records in `(base_watermark, control.lsn]`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct FoldEdit {
     pub base_watermark: Lsn,
     /// The state at the new watermark. Its `tables` are left empty; `catalog_edits` holds their changes.
@@ -68,7 +70,11 @@ pub struct FoldEdit {
     pub files: NewFiles,
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub staging: StagingEdit,
+    #[serde(skip)]
+    pub commit_times: CommitTimes,
 }
+
+append_version_6_fields!(FoldEdit, commit_times);
 
 impl FoldEdit {
     /// Iterates over the files that the fold has uploaded.
@@ -242,6 +248,7 @@ impl Manifest {
         self.replaced_sequences.clone_from(&fold.replaced_sequences);
         self.control = Arc::new(ControlState { tables, ..fold.control.clone() });
         self.watermark = self.control.lsn;
+        self.time_index.add_fold(self.number, fold);
         for file in &fold.files.row_files {
             self.get_table_mut(file.info.name.table).insert_data_file(file.clone());
         }

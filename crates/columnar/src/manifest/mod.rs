@@ -4,8 +4,10 @@
 //! that only shorten the replay. A [`Manifest`] is the state after one delta. Versions share structure, so applying
 //! a delta costs time in proportion to the delta.
 
+mod commit_times;
 mod delta;
 pub mod format;
+mod later_fields;
 mod ownership;
 mod reader;
 pub mod registry;
@@ -21,6 +23,7 @@ use waterline_types::record::{SequenceState, Watermark};
 use waterline_types::versions::deserialize_since;
 use waterline_types::{ClusterIdentity, ControlState, Epoch, Lsn, SequenceId, TableDescriptor, TableId};
 
+pub use commit_times::{CommitTimes, TimeIndex, TimePosition};
 pub use delta::{CatalogEdit, CompactionEdit, Delta, Edit, FoldEdit, NewFiles, ReplacedSequence};
 pub use reader::ManifestReader;
 pub use staged::{StagedFiles, StagingEdit};
@@ -29,6 +32,7 @@ use crate::{FileId, FileInfo, TableFiles};
 
 /// The default value is manifest 0, the empty database, which is not stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Manifest {
     pub number: u64,
     /// Drawn at random by the writer. It tells apart two attempts to create one number.
@@ -57,7 +61,11 @@ pub struct Manifest {
     pub cluster: Option<ClusterIdentity>,
     #[serde(deserialize_with = "deserialize_since::<4, _, _>")]
     pub staged_files: StagedFiles,
+    #[serde(skip)]
+    pub time_index: TimeIndex,
 }
+
+later_fields::append_version_6_fields!(Manifest, time_index);
 
 impl Manifest {
     /// Returns the position above which the log is needed to continue from this manifest.

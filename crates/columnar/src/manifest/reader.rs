@@ -265,7 +265,7 @@ impl ManifestReader {
     /// Streams the deltas with the given numbers, in order.
     pub fn read_deltas(
         &self,
-        numbers: std::ops::RangeInclusive<u64>,
+        numbers: impl Iterator<Item = u64> + Send + 'static,
     ) -> futures::stream::BoxStream<'static, Result<Delta>> {
         let store = self.store.clone();
         let reads = futures::stream::iter(numbers).map(move |number| {

@@ -128,6 +128,7 @@ impl Database {
         let fold = FoldEdit {
             replaced_sequences: Vec::new(),
             staging: Default::default(),
+            commit_times: Default::default(),
             base_watermark,
             control: ControlState { lsn: self.lsn, ..Default::default() },
             catalog_edits: vec![CatalogEdit { lsn: base_watermark.next(), table: TABLE, descriptor }],

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use waterline_columnar::manifest::{CatalogEdit, FoldEdit, Manifest, NewFiles, ReplacedSequence};
+use waterline_columnar::manifest::{CatalogEdit, CommitTimes, FoldEdit, Manifest, NewFiles, ReplacedSequence};
 use waterline_types::assembler::{AssembledCommit, CommitAssembler};
 use waterline_types::record::{CatalogChange, LeaseHolder};
 use waterline_types::{
@@ -23,7 +23,7 @@ use super::staging::StagedIntents;
 /// Records that need no fold are folded once there are this many, so that the log can be truncated.
 const MAX_UNFOLDED_RECORD_COUNT: u64 = 100_000;
 /// The memory that a commit takes besides its writes.
-const COMMIT_OVERHEAD_BYTES: usize = 80;
+const COMMIT_OVERHEAD_BYTES: usize = 96;
 
 /// Everything that one fold is made from.
 #[derive(Default)]
@@ -43,6 +43,12 @@ pub struct FoldInput {
 }
 
 impl FoldInput {
+    fn start_after(control: &ControlState) -> Self {
+        let commit_times = CommitTimes::new(control.commit_unix_us);
+        let edit = FoldEdit { base_watermark: control.lsn, commit_times, ..Default::default() };
+        Self { edit, ..Default::default() }
+    }
+
     pub fn get_commit_count(&self) -> usize {
         self.commits.len() + self.staged_commits.len()
     }
@@ -69,8 +75,7 @@ impl Accumulator {
     /// Continues from `manifest`. The caller then supplies every record above its restart position.
     pub fn new(manifest: &Manifest, staging_directory: PathBuf) -> Self {
         let control = ControlState::clone(&manifest.control);
-        let input =
-            FoldInput { edit: FoldEdit { base_watermark: control.lsn, ..Default::default() }, ..Default::default() };
+        let input = FoldInput::start_after(&control);
         let assembler = CommitAssembler::from_control(&control);
         Self {
             control,
@@ -209,6 +214,7 @@ impl Accumulator {
 
     fn add_commit(&mut self, lsn: Lsn, commit: &Commit, staged: Option<StagedIntents>) {
         self.save_replaced_catalog(lsn, commit);
+        self.input.edit.commit_times.add_commit(lsn, commit.unix_us);
         self.input.overlap_bytes += staged.as_ref().map_or(0, StagedIntents::get_max_overlap_bytes);
         self.input.staged_commits.extend(staged.map(|intents| (lsn, intents)));
         if !commit.writes.is_empty() {
@@ -220,10 +226,9 @@ impl Accumulator {
 
     /// Returns the records since the last fold, and starts the next one after them.
     pub fn take_fold(&mut self) -> FoldInput {
-        let mut input = std::mem::take(&mut self.input);
+        let mut input = std::mem::replace(&mut self.input, FoldInput::start_after(&self.control));
         input.edit.control = self.control.clone();
         input.descriptors.append(&mut input.edit.control.tables);
-        self.input.edit.base_watermark = self.control.lsn;
         self.has_changes = false;
         input
     }
