@@ -14,7 +14,7 @@ use serde::Deserialize;
 use waterline_columnar::manifest::format::RESTORES_PREFIX;
 use waterline_columnar::manifest::registry::{MemberNames, load_registry};
 use waterline_columnar::manifest::{Manifest, ManifestReader};
-use waterline_columnar::{get_root_uri, open_object_store};
+use waterline_columnar::open_object_store;
 use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_restore, restore_in_place};
 use waterline_protocol::config::{ObjectStoreConfig, parse_toml};
 use waterline_protocol::log::MIN_REDUNDANT_MEMBER_COUNT;
@@ -55,7 +55,7 @@ struct SourceConfig {
 pub async fn restore_cluster(arguments: &RestoreArguments) -> Result<()> {
     ensure!(
         arguments.from.is_some() || arguments.position.is_latest(),
-        "--at-lsn and --pin need --from: an earlier position is restored into another bucket or prefix"
+        "--at-lsn, --at-time and --pin need --from: an earlier position is restored into another bucket or prefix"
     );
     let config = arguments.target.load_config()?;
     let log_nodes: Vec<&NodeConfig> = match &arguments.log_nodes[..] {
@@ -196,7 +196,8 @@ async fn prepare_bucket(
         let cluster = retire_log(store, &latest, arguments.wait_seconds.map(Duration::from_secs)).await?;
         return Ok(restore_in_place(store, &cluster, members).await?);
     };
-    let source = open_object_store(&load_source_config(path)?)?;
+    let source_config = load_source_config(path)?;
+    let source = open_object_store(&source_config)?;
     let (lsn, manifest) = arguments.position.load_manifest(&source).await?;
     ensure!(lsn.0 > 0, "the bucket in {} has nothing to restore at LSN 0", path.display());
     let source_id = manifest.cluster.as_ref().map(|cluster| cluster.id);
@@ -216,9 +217,7 @@ async fn prepare_bucket(
     }
     check_member_count(config, &source, &manifest).await?;
     eprintln!("copying {} files at LSN {lsn}", manifest.get_file_count());
-    Ok(RestoreCopy::new(source, manifest, lsn, store.clone(), get_root_uri(&config.object_store))
-        .run_copy(members)
-        .await?)
+    Ok(RestoreCopy::open(&source_config, manifest, lsn, &config.object_store)?.run_copy(members).await?)
 }
 
 fn load_source_config(path: &Path) -> Result<ObjectStoreConfig> {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use waterline_types::{Result, error};
 
 use super::FileReader;
@@ -10,9 +11,14 @@ use super::file_reader::MAX_REQUEST_BYTES;
 use crate::decoder_panics::catch_decoder_panic;
 use crate::manifest::Manifest;
 use crate::write::FooterVerifier;
-use crate::{Extent, FileInfo};
+use crate::{Extent, FileInfo, Upload};
+
+const CONCURRENT_RANGE_COUNT: usize = 4;
 
 impl FileReader {
+    /// What [`Self::verify_file`] holds of a file at most.
+    pub const MAX_VERIFICATION_BYTES: u64 = CONCURRENT_RANGE_COUNT as u64 * MAX_REQUEST_BYTES;
+
     /// Returns the verified bytes of `file` of `manifest`, for a copy that gets a new checksum from the store.
     pub async fn fetch_file(&self, manifest: &Manifest, file: &FileInfo) -> Result<Bytes> {
         let bytes = self.fetch_range(file, 0..file.size_bytes).await?;
@@ -30,20 +36,29 @@ impl FileReader {
 
     /// Reads `file` of `manifest` in bounded memory.
     pub async fn verify_file(&self, manifest: &Manifest, file: &FileInfo) -> Result<()> {
-        let Some(expected_checksum) = file.checksum else {
+        if file.checksum.is_none() {
             let extents = self.list_extents(file).await?;
             let get_request_index = |extent: &Extent| extent.offset / MAX_REQUEST_BYTES;
             for extents in extents.chunk_by(|left, right| get_request_index(left) == get_request_index(right)) {
                 self.fetch_extents(file, extents).await?;
             }
             return self.verify_iceberg_bytes(manifest, file, None).await;
-        };
-        let mut checksum = 0;
-        for start in (0..file.size_bytes).step_by(MAX_REQUEST_BYTES as usize) {
-            let bytes = self.fetch_range(file, start..file.size_bytes.min(start + MAX_REQUEST_BYTES)).await?;
-            checksum = crc32c::crc32c_append(checksum, &bytes);
         }
-        self.compare_checksums(file, checksum, expected_checksum)
+        self.stream_file(file, None).await
+    }
+
+    /// Reads `file` in bounded memory, and appends it to `upload`. Fails if the file has a checksum and differs from it.
+    pub async fn stream_file(&self, file: &FileInfo, mut upload: Option<&mut Upload>) -> Result<()> {
+        let fetches = futures::stream::iter((0..file.size_bytes).step_by(MAX_REQUEST_BYTES as usize))
+            .map(|start| self.fetch_range(file, start..file.size_bytes.min(start + MAX_REQUEST_BYTES)));
+        let (mut ranges, mut checksum) = (fetches.buffered(CONCURRENT_RANGE_COUNT).boxed(), 0);
+        while let Some(bytes) = ranges.try_next().await? {
+            checksum = crc32c::crc32c_append(checksum, &bytes);
+            if let Some(upload) = &mut upload {
+                upload.write_bytes(bytes).await?;
+            }
+        }
+        file.checksum.map_or(Ok(()), |expected| self.compare_checksums(file, checksum, expected))
     }
 
     /// Verifies what [`Self::list_extents`] omits, in `content` if the caller has the whole file.

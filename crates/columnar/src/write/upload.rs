@@ -25,6 +25,8 @@ pub struct Upload {
 }
 
 impl Upload {
+    pub const MAX_BUFFERED_BYTES: u64 = ((MAX_CONCURRENT_PARTS + 1) * PART_BYTES) as u64;
+
     pub fn new(store: Arc<dyn ObjectStore>, name: FileName) -> Self {
         let next_part = PutPayloadMut::new();
         Self { store, name, next_part, multipart: None, running_parts: JoinSet::new(), failure: None }

@@ -3,30 +3,34 @@
 //! The result is a manifest whose control state has no sessions and no layout. The new log starts from that state.
 //! Each restore draws a new cluster id, so no log, process or bucket of the old cluster can mix with the new one.
 
+mod file_copies;
+
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use object_store::buffered::BufWriter;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::ObjectStore;
 use waterline_columnar::manifest::format::{list_checkpoints, list_deltas};
 use waterline_columnar::manifest::registry::{MemberNames, MemberRegistry, create_registry};
 use waterline_columnar::manifest::{CatalogEdit, Edit, FoldEdit, Manifest, ManifestReader, NewFiles};
 use waterline_columnar::postgres_catalog::{correct_visibility, may_predate_upgrade};
 use waterline_columnar::{
-    DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, FileReader, View, WriterOptions, convert_store_error,
+    DataFile, DataFileWriter, DeleteFile, FileId, FileReader, View, WriterOptions, get_root_uri, open_object_store,
     write_delete_file,
 };
+use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::record::{LeaseHolder, Watermark};
 use waterline_types::{
     ClusterId, ClusterIdentity, ControlState, Epoch, Error, ErrorKind, KeyRange, Lsn, Result, RowReader,
     SKIPPED_LSN_COUNT, TableDescriptor, error,
 };
 
+use self::file_copies::FileCopier;
 use crate::collector::Collector;
 use crate::writer::{ManifestWriter, RETRY_INTERVAL};
 
 const CACHE_BYTES: u64 = 256 << 20;
 const CONCURRENT_FILE_COUNT: usize = 8;
+const CONCURRENT_TABLE_COUNT: usize = 4;
 
 /// Returns whether `manifest` was written by a restore, and no cluster has run on it since.
 pub fn is_unused_restore(manifest: &Manifest) -> bool {
@@ -148,24 +152,26 @@ async fn find_collected_watermark(store: &dyn ObjectStore) -> Result<Lsn> {
 
 /// Copies the state at one LSN to another bucket or prefix. The source is only read.
 pub struct RestoreCopy {
-    source: Arc<dyn ObjectStore>,
     view: View,
     target: Arc<dyn ObjectStore>,
-    target_reader: FileReader,
+    file_copier: Arc<FileCopier>,
     target_root_uri: String,
 }
 
 impl RestoreCopy {
     /// `manifest` must cover `lsn`.
-    pub fn new(
-        source: Arc<dyn ObjectStore>,
+    pub fn open(
+        source: &ObjectStoreConfig,
         manifest: Arc<Manifest>,
         lsn: Lsn,
-        target: Arc<dyn ObjectStore>,
-        target_root_uri: String,
-    ) -> Self {
-        let view = View::new(FileReader::new(source.clone(), CACHE_BYTES), manifest, lsn);
-        Self { source, view, target_reader: FileReader::new(target.clone(), CACHE_BYTES), target, target_root_uri }
+        target: &ObjectStoreConfig,
+    ) -> Result<Self> {
+        let view = View::new(FileReader::open_for_jobs(source, CACHE_BYTES)?, manifest, lsn);
+        let file_copier = Arc::new(FileCopier {
+            source: view.clone(),
+            target_reader: FileReader::open_for_jobs(target, CACHE_BYTES)?,
+        });
+        Ok(Self { view, target: open_object_store(target)?, file_copier, target_root_uri: get_root_uri(target) })
     }
 
     /// Copies the files, then publishes them. A run that was interrupted can be repeated, and skips what it had copied.
@@ -181,9 +187,16 @@ impl RestoreCopy {
         let (manifest, lsn) = (self.view.get_manifest(), self.view.get_lsn());
         let mut edit = FoldEdit::default();
         let mut descriptors = manifest.get_descriptors_at(lsn);
-        for descriptor in descriptors.values() {
-            self.copy_table(descriptor, &mut edit.files).await?;
+        let whole_files = descriptors.values().flat_map(|descriptor| self.partition_files(descriptor).0);
+        edit.files.row_files = whole_files.collect();
+        self.file_copier.copy_files(edit.files.iter_files().cloned().collect()).await?;
+        edit.files.iter_files_mut().for_each(|file| file.pack = None);
+        let rewrites = futures::stream::iter(descriptors.values()).map(|descriptor| self.rewrite_files(descriptor));
+        for files in rewrites.buffered(CONCURRENT_TABLE_COUNT).try_collect::<Vec<_>>().await? {
+            edit.files.row_files.extend(files.row_files);
+            edit.files.delete_files.extend(files.delete_files);
         }
+        self.file_copier.delete_markers().await?;
         // The new identity does not record that the descriptors are of an earlier format.
         if may_predate_upgrade(&self.view) {
             descriptors = correct_visibility(&self.view, &descriptors).await?;
@@ -199,22 +212,20 @@ impl RestoreCopy {
         complete_restore(&self.target, writer.commit_edit(Edit::Fold(Arc::new(edit)), FileId::default()).await?).await
     }
 
-    async fn copy_table(&self, table: &TableDescriptor, outputs: &mut NewFiles) -> Result<()> {
-        let Some(files) = self.view.get_table_files(table.id) else { return Ok(()) };
+    /// Returns the data files of `table` that are copied whole, and those that may hold later rows or later columns.
+    /// Only the files of the last fold can, and nothing has been deleted from those.
+    fn partition_files(&self, table: &TableDescriptor) -> (Vec<Arc<DataFile>>, Vec<Arc<DataFile>>) {
         let (manifest, lsn) = (self.view.get_manifest(), self.view.get_lsn());
-        let is_inside_fold = lsn < manifest.watermark;
-        let history_files = files.get_history_files().values().filter(|_| is_inside_fold);
-        let data_files = files.get_data_files().values();
-        // Only the files of the last fold can hold later rows or later columns, and nothing has been deleted from those.
-        let (whole_files, partial_files): (Vec<_>, Vec<_>) =
-            data_files.cloned().partition(|file| !is_inside_fold || file.info.max_lsn <= manifest.min_readable_lsn);
-        let copies = futures::stream::iter(&whole_files).map(|file| self.copy_file(&file.info));
-        copies.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
-        for mut file in whole_files {
-            Arc::make_mut(&mut file).info.pack = None;
-            outputs.row_files.push(file);
-        }
-        for file in partial_files.iter().chain(history_files) {
+        let files = self.view.get_table_files(table.id).into_iter().flat_map(|files| files.get_data_files().values());
+        files.cloned().partition(|file| lsn == manifest.watermark || file.info.max_lsn <= manifest.min_readable_lsn)
+    }
+
+    async fn rewrite_files(&self, table: &TableDescriptor) -> Result<NewFiles> {
+        let mut outputs = NewFiles::default();
+        let Some(files) = self.view.get_table_files(table.id) else { return Ok(outputs) };
+        let lsn = self.view.get_lsn();
+        let history_files = files.get_history_files().values().filter(|_| lsn < self.view.get_manifest().watermark);
+        for file in self.partition_files(table).1.iter().chain(history_files) {
             outputs.row_files.extend(copy_visible_rows(&self.view, &self.target, table, file).await?);
         }
         let rewrites = futures::stream::iter(files.get_delete_files().values()).map(async |file: &Arc<DeleteFile>| {
@@ -225,42 +236,7 @@ impl RestoreCopy {
         });
         let delete_files: Vec<_> = rewrites.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect().await?;
         outputs.delete_files.extend(delete_files.into_iter().flatten().map(Arc::new));
-        Ok(())
-    }
-
-    /// The target's store gives the copy a new checksum, which Iceberg engines trust. So the copy is verified, also if an
-    /// interrupted run has made it. A packed file gets its own object, since the rest of its pack may hold purged rows.
-    async fn copy_file(&self, file: &FileInfo) -> Result<()> {
-        self.copy_object(file).await?;
-        let result = self.target_reader.verify_file(self.view.get_manifest(), &FileInfo { pack: None, ..*file }).await;
-        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
-            // A later run must copy the repaired source again.
-            let path = file.name.to_path();
-            self.target
-                .delete(&path)
-                .await
-                .map_err(|cause| convert_store_error(format_args!("deleting {path}"), &cause))?;
-        }
-        result
-    }
-
-    async fn copy_object(&self, file: &FileInfo) -> Result<()> {
-        let path = file.name.to_path();
-        if self.target.head(&path).await.is_ok_and(|object| object.size == file.size_bytes) {
-            return Ok(());
-        }
-        let convert_error = |cause| convert_store_error(format_args!("copying {path}"), &cause);
-        if file.pack.is_some() {
-            let bytes = self.view.get_reader().fetch_file(self.view.get_manifest(), file).await?;
-            return self.target.put(&path, bytes.into()).await.map(drop).map_err(convert_error);
-        }
-        let mut chunks = self.source.get(&path).await.map_err(convert_error)?.into_stream();
-        let mut writer = BufWriter::new(self.target.clone(), path.clone());
-        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
-            writer.put(chunk).await.map_err(convert_error)?;
-        }
-        let result = tokio::io::AsyncWriteExt::shutdown(&mut writer).await;
-        result.map_err(|cause| error!(ObjectStore, "object store failed while copying {path}: {cause}"))
+        Ok(outputs)
     }
 }
 
