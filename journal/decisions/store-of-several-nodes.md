@@ -22,6 +22,14 @@ the signature covers, and so the owner authenticates it like any other and the f
 use the same fact: their connector changes the URI's authority after signing, and sets that header. (The first version assumed that the
 `object_store` crate leaves the header in the request. It removes it, so every direct request was refused.) A role with an outdated node list only costs a hop.
 
+| CPU for a GET of 8 KiB, µs | Owner | Forwarding node |
+|---|---|---|
+| Direct | 46, 37, 48 | |
+| Forwarded | 44, 45, 54 | 50, 55, 66 |
+
+These are three alternating runs of 12,800 GETs on 64 connections, with an optimized development build, without TLS, on an overloaded machine.
+Nothing was measured on separate machines.
+
 ## Listings are no snapshot
 
 S3 promises none, but the store of one node lists under a lock, and the manifest's checkpoints and the log's registry are replaced by a put and then

@@ -1,6 +1,7 @@
 """The built-in object store on several nodes. A missing node or disk gives errors, and never hides an object."""
 
 import io
+import random
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -11,7 +12,7 @@ import urllib3
 from minio.deleteobjects import DeleteObject
 
 from harness import Cluster, CommandError, reserve_ports, wait_until
-from harness.bucket import open_bucket
+from harness.bucket import list_bucket, open_bucket
 from harness.history import SMALL_TOPOLOGY, ColdOrders, sum_role_metric
 from operations.test_deployment import HOSTS, create_config, move_ports, start_machine, stop_machines
 
@@ -113,6 +114,19 @@ def test_nodes_reach_each_other_over_tls(tmp_path) -> None:
         assert sum_role_metric(cluster, "object-store", FORWARDED_METRIC) == 0
         write_objects(connect_store(cluster, "object-store"))
         check_objects(connect_store(cluster, "object-store-1"))
+
+
+def test_aws_sdk_uploads_reads_and_deletes_through_one_node(store: Cluster) -> None:
+    bucket = open_bucket(store, store.get_config()["object_store"]["read_write"])
+    content = random.Random(1).randbytes(11 << 20)
+    for key in KEYS[:6]:
+        with bucket.open_output_stream(key) as output:
+            output.write(content)
+        assert bucket.open_input_file(key).read_at(2 << 20, 9 << 20) == content[9 << 20 :]
+    assert sum_role_metric(store, "object-store", FORWARDED_METRIC) > 0
+    client = connect_store(store, "object-store-1")
+    assert list(client.remove_objects(BUCKET, map(DeleteObject, KEYS[1:]))) == []
+    assert list(list_bucket(store)) == KEYS[:1]
 
 
 def test_dead_node_fails_only_its_keys_and_listings(store: Cluster) -> None:
