@@ -22,6 +22,29 @@ def test_statistics_describe_the_whole_table(shared_cluster: Cluster, row_limit:
     assert bounds[-1] - bounds[0] > ROW_COUNT / 2
 
 
+def test_rows_per_key_prefix_are_estimated_from_runs(shared_cluster: Cluster) -> None:
+    shared_cluster.query(f"""
+        CREATE TABLE lines (order_id int, line_number int, PRIMARY KEY (order_id, line_number))
+            WITH (autovacuum_enabled = false);
+        INSERT INTO lines SELECT id / 4, id % 4 FROM generate_series(1, {ROW_COUNT}) AS id""")
+    shared_cluster.tier()
+    analyze = f"SET waterline.analyze_row_limit = {ROW_COUNT // 20}; ANALYZE lines"
+    distinct_query = "SELECT n_distinct FROM pg_stats WHERE tablename = 'lines' AND attname = 'order_id'"
+
+    def estimate_line_count(compute_index: int) -> int:
+        query = "EXPLAIN (FORMAT json, GENERIC_PLAN) SELECT * FROM lines WHERE order_id = $1"
+        return shared_cluster.query(query, compute_index=compute_index)[0][0][0]["Plan"]["Plan Rows"]
+
+    shared_cluster.query(f"{analyze} (line_number)")
+    assert shared_cluster.query(distinct_query) == []
+    shared_cluster.query(analyze)
+    assert estimate_line_count(0) == 4
+    wait_until(lambda: estimate_line_count(1) == 4)
+    shared_cluster.query(f"ALTER TABLE lines ALTER order_id SET (n_distinct = 7); {analyze}")
+    assert shared_cluster.query(distinct_query) == [(7,)]
+    shared_cluster.query(f"ALTER TABLE lines ALTER order_id RESET (n_distinct); {analyze}; DROP TABLE lines")
+
+
 def test_index_on_an_enum_orders_the_rows_of_one_value(shared_cluster: Cluster) -> None:
     shared_cluster.query("""
         CREATE TYPE state AS ENUM ('paid'); ALTER TYPE state ADD VALUE 'open' BEFORE 'paid';

@@ -11,8 +11,10 @@ use waterline_ipc::block_on;
 use waterline_transaction::{RowBatch, Scan, ScanOptions, Snapshot};
 use waterline_types::{KeyRange, Result};
 
+use super::key_prefixes::PrefixCounter;
 use super::scan::ScanDescriptor;
 use super::wide_values::{ToastPointer, replace_wide_values};
+use crate::access::index::KeyColumn;
 use crate::access::relation::{self, TableLayout};
 use crate::access::slot;
 use crate::pg::settings;
@@ -44,6 +46,7 @@ pub struct Sampler {
     has_extended_statistics: bool,
     /// Those of the last supplied row.
     toast_pointers: Vec<ToastPointer>,
+    prefix_counter: PrefixCounter,
 }
 
 impl Sampler {
@@ -71,6 +74,7 @@ impl Sampler {
             estimated_row_count: is_partial.then_some(sample.tiered_row_count),
             has_extended_statistics: !pg_sys::RelationGetStatExtList(table).is_null(),
             toast_pointers: Vec::new(),
+            prefix_counter: PrefixCounter::default(),
         }
     }
 
@@ -81,6 +85,7 @@ impl Sampler {
             {
                 self.remaining_count -= 1;
                 self.read_count += 1;
+                self.prefix_counter.add_key(row.key);
                 if self.skip_factor == 1
                     || pg_sys::pg_prng_uint64(&raw mut pg_sys::pg_global_prng_state).is_multiple_of(self.skip_factor)
                 {
@@ -110,6 +115,7 @@ impl Sampler {
         if self.remaining_count == 0 {
             self.runs.pop().into_iter().for_each(|scan| transaction.close_scan(scan));
             self.remaining_count = self.run_length;
+            self.prefix_counter.start_run();
         }
         if self.runs.is_empty() {
             let options = ScanOptions {
@@ -149,6 +155,13 @@ pub unsafe extern "C-unwind" fn supply_next_row(
     let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
     let sampler = state.get().sampler.get_or_insert_with(|| Sampler::new(base.rs_rd));
     let has_row = sampler.store_next_row(base.rs_rd, slot);
+    if !has_row
+        && sampler.estimated_row_count.is_some()
+        && let Some(key) = &sampler.layout.primary_key
+        && let [KeyColumn { position: Some(position), .. }, _, ..] = key.columns[..]
+    {
+        sampler.prefix_counter.schedule_correction((*base.rs_rd).rd_id, position);
+    }
     *live_row_count = sampler.estimated_row_count.unwrap_or(sampler.read_count) as f64;
     has_row
 }

@@ -6,6 +6,7 @@ mod fetch;
 mod foreign_keys;
 mod increment_plan;
 mod increments;
+pub mod key_prefixes;
 mod listed_rows;
 mod lock;
 mod modify;

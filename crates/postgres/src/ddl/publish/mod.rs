@@ -55,7 +55,7 @@ type ChangesByKey = BTreeMap<Bytes, KeyedChange>;
 pub unsafe fn prepare_commit() {
     concurrent_index::restore_user();
     locks::missed::check_locks_were_kept();
-    crate::ddl::statistics::discard_invalid_index_statistics();
+    crate::ddl::statistics::prepare_commit();
     if (capture::may_have_changes() || remote_dependents::has_owner_changes())
         && pg_sys::IsUnderPostmaster
         && !progress::is_advancing()

@@ -14,6 +14,7 @@ use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::ErrorKind;
 
 use crate::access::relation::is_stored;
+use crate::access::table::key_prefixes;
 use crate::ddl::locks::HeldLock;
 use crate::ddl::locks::fence::{LockKind, get_wait_policy};
 use crate::pg::error::Report;
@@ -59,10 +60,17 @@ pub unsafe fn begin_analysis(table: Relation) {
     progress::wait_for_version(head.version);
 }
 
-/// Must run before a commit. ANALYZE may overlap another node's REINDEX CONCURRENTLY, which fails if its new index has
+/// Must run before a commit.
+#[inline]
+pub unsafe fn prepare_commit() {
+    key_prefixes::store_corrections();
+    discard_invalid_index_statistics();
+}
+
+/// ANALYZE may overlap another node's REINDEX CONCURRENTLY, which fails if its new index has
 /// statistics when it copies those of the old one. No plan uses an invalid index.
 #[inline]
-pub unsafe fn discard_invalid_index_statistics() {
+unsafe fn discard_invalid_index_statistics() {
     for index in INVALID_INDEXES.take() {
         pg_sys::CommandCounterIncrement();
         // The transaction may have dropped or rebuilt the index since.
@@ -78,6 +86,7 @@ pub unsafe fn discard_invalid_index_statistics() {
 
 pub fn end_transaction() {
     INVALID_INDEXES.take();
+    key_prefixes::discard_corrections();
 }
 
 unsafe fn has_recent_statistics(table: Relation) -> bool {
