@@ -18,6 +18,14 @@ mod store;
 mod table_files;
 mod write;
 
+/// The sections that a column file has beside its Parquet data, for tools that inspect or compute files.
+pub mod sections {
+    pub use crate::format::directory::*;
+    pub use crate::format::key_filter::{FilterLayout, fill_filter};
+    pub use crate::format::schema::{ColumnFormat, HiddenColumn};
+    pub use crate::write::encode_delete_key;
+}
+
 pub use bucket::{
     ServerCopier, compute_owner_index, convert_store_error, create_client_options, get_root_uri, open_object_store,
     parse_object_key,

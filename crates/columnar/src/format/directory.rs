@@ -14,11 +14,11 @@ use crate::{Extent, Statistics};
 
 const FORMAT_VERSION: u8 = 2;
 
-pub(crate) fn encode_section(section: &impl Serialize) -> Result<Vec<u8>> {
+pub fn encode_section(section: &impl Serialize) -> Result<Vec<u8>> {
     Ok(postcard::to_extend(section, vec![FORMAT_VERSION])?)
 }
 
-pub(crate) fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     match bytes.split_first() {
         Some((&version @ 1..=FORMAT_VERSION, payload)) => Ok(decode_payload(version.into(), payload)?),
         Some((version, _)) => Err(error!(Unsupported, "column file format {version} is not 1 to {FORMAT_VERSION}")),
@@ -27,14 +27,14 @@ pub(crate) fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Directory {
+pub struct Directory {
     pub columns: Vec<ColumnFormat>,
     pub value_column_count: usize,
     pub row_groups: Vec<RowGroup>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct RowGroup {
+pub struct RowGroup {
     pub first_position: u64,
     pub row_count: usize,
     pub min_key: Bytes,
@@ -79,7 +79,7 @@ impl Directory {
 
 /// The pages of one row group. Row numbers are relative to the row group.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct PageIndex {
+pub struct PageIndex {
     pub columns: Vec<ColumnPages>,
     /// The first key of each page of the key column.
     pub first_keys: Vec<Box<[u8]>>,
@@ -89,7 +89,7 @@ pub(crate) struct PageIndex {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ColumnPages {
+pub struct ColumnPages {
     /// A copy of the dictionary page, or empty. Dictionaries are small, and the copy saves a request for each column.
     pub dictionary: Bytes,
     /// Empty if every value is null, and for the columns of a delete file that only Iceberg readers use.
@@ -100,7 +100,7 @@ pub(crate) struct ColumnPages {
 }
 
 /// Each page follows its length, a varint.
-pub(crate) fn encode_page_set<'a>(pages: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+pub fn encode_page_set<'a>(pages: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
     let mut set = Vec::new();
     for page in pages {
         varint::write_u64(&mut set, page.len() as u64);
@@ -109,7 +109,7 @@ pub(crate) fn encode_page_set<'a>(pages: impl Iterator<Item = &'a [u8]>) -> Vec<
     set
 }
 
-pub(crate) fn find_page_in_set(mut set: &[u8], index: usize) -> Option<&[u8]> {
+pub fn find_page_in_set(mut set: &[u8], index: usize) -> Option<&[u8]> {
     let take_page = || {
         let length = varint::read_u64(&mut set)? as usize;
         set.split_off(..length)
@@ -118,10 +118,10 @@ pub(crate) fn find_page_in_set(mut set: &[u8], index: usize) -> Option<&[u8]> {
 }
 
 /// A column index and the index of a page in that column.
-pub(crate) type PageId = (usize, usize);
+pub type PageId = (usize, usize);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Page {
+pub struct Page {
     pub first_row: u32,
     pub row_count: u32,
     pub extent: Extent,

@@ -44,7 +44,7 @@ fn iter_probes(key: &[u8], filter_size: usize) -> impl Iterator<Item = (usize, u
 /// A large filter is divided into `SHARD_COUNT` slices of equal size, each followed by its checksum, so that a page
 /// server can keep only some of them, on its disk. Stored by variant index: append only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum FilterLayout {
+pub enum FilterLayout {
     #[default]
     Whole,
     SlicedByShard,
@@ -115,17 +115,29 @@ pub(crate) fn build_filter<'a>(
     let layout = FilterLayout::choose_for(keys.clone(), key_count, whole_size);
     let slice_size = compute_filter_size(key_count / SHARD_COUNT, bits_per_key) + CHECKSUM_BYTES;
     let mut filter = vec![0; if layout == FilterLayout::Whole { whole_size } else { slice_size * SHARD_COUNT }];
+    fill_filter(&mut filter, layout, keys, file, offset);
+    (layout, filter)
+}
+
+/// Adds `keys` to `filter`, which must be zeroed, and sets the checksums of its slices.
+pub fn fill_filter<'a>(
+    filter: &mut [u8],
+    layout: FilterLayout,
+    keys: impl Iterator<Item = &'a [u8]>,
+    file: FileId,
+    offset: u64,
+) {
     for key in keys {
         let bits = layout.find_bits(key, filter.len());
         iter_probes(key, bits.len()).for_each(|(offset, mask)| filter[bits.start + offset] |= mask);
     }
     if layout != FilterLayout::Whole {
+        let slice_size = filter.len() / SHARD_COUNT;
         for (slice, slice_offset) in filter.chunks_mut(slice_size).zip((offset..).step_by(slice_size)) {
             let (bits, checksum) = slice.split_last_chunk_mut().expect("a slice has a checksum");
             *checksum = compute_slice_checksum(bits, file, slice_offset);
         }
     }
-    (layout, filter)
 }
 
 #[cfg(test)]

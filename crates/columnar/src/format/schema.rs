@@ -78,7 +78,7 @@ pub fn get_arrow_schema(table: &TableDescriptor, projection: &Projection) -> Sch
 /// The columns that follow a file's value columns, in this order. Delete files end with `Lsn`, data files with
 /// `Exceptional` and history files with `EndLsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum HiddenColumn {
+pub enum HiddenColumn {
     Key,
     Lsn,
     /// A row of alternating positions and values: those that their own columns cannot hold.
@@ -104,7 +104,7 @@ impl HiddenColumn {
 
 /// What decoding a page needs to know about its column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct ColumnFormat {
+pub struct ColumnFormat {
     pub column_type: ColumnType,
     pub is_nullable: bool,
 }

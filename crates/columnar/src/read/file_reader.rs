@@ -206,7 +206,8 @@ impl FileReader {
         file: &FileInfo,
         filter: Extent,
     ) -> Result<tokio::sync::MutexGuard<'_, ()>> {
-        let lock = &self.0.filter_fetch_locks[filter.checksum as usize % FILTER_FETCH_LOCK_COUNT];
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&file.name.id.0.to_le_bytes(), filter.offset);
+        let lock = &self.0.filter_fetch_locks[hash as usize % FILTER_FETCH_LOCK_COUNT];
         self.limit_wait(file, async { Ok(lock.lock().await) }).await
     }
 

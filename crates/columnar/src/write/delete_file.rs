@@ -15,7 +15,7 @@ use super::upload::Upload;
 use crate::format::schema::FileSchema;
 use crate::{DeleteFile, FileId, FileKind, FileName, PositionDelete, RowLocation, compute_root_digest};
 
-pub(crate) fn encode_delete_key(location: RowLocation) -> [u8; 24] {
+pub fn encode_delete_key(location: RowLocation) -> [u8; 24] {
     let mut key = [0; 24];
     key[..16].copy_from_slice(&location.file.0.to_be_bytes());
     key[16..].copy_from_slice(&location.position.to_be_bytes());

@@ -101,7 +101,7 @@ impl FileEncoder {
         }
         for ((writer, field), array) in group.column_writers.iter_mut().zip(self.arrow_schema.fields()).zip(arrays) {
             compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))?;
-            group.decoded_bytes += array.get_buffer_memory_size();
+            group.decoded_bytes += measure_decoded_bytes(array);
         }
         for &lsn in arrays[self.schema.get_column_index(HiddenColumn::Lsn)].as_primitive::<Int64Type>().values() {
             self.min_lsn = self.min_lsn.min(Lsn(lsn as u64));
@@ -314,6 +314,13 @@ impl FileEncoder {
         self.writer.flush()?;
         Ok(extent)
     }
+}
+
+/// The capacity of an array of byte strings includes a block of up to 2 MiB, which one batch mostly leaves unused.
+fn measure_decoded_bytes(array: &dyn Array) -> usize {
+    let string_bytes = (array.as_string_view_opt().map(|strings| strings.total_buffer_bytes_used()))
+        .or_else(|| array.as_binary_view_opt().map(|strings| strings.total_buffer_bytes_used()));
+    string_bytes.map_or_else(|| array.get_buffer_memory_size(), |bytes| bytes + array.len() * size_of::<u128>())
 }
 
 fn select_first_keys(batches: &[BinaryViewArray], pages: &[Page]) -> Vec<Box<[u8]>> {

@@ -12,8 +12,8 @@ mod page_copies;
 mod upload;
 
 pub use data_file::DataFileWriter;
-pub use delete_file::write_delete_file;
-pub(crate) use delete_file::{decode_delete_key, encode_delete_key};
+pub(crate) use delete_file::decode_delete_key;
+pub use delete_file::{encode_delete_key, write_delete_file};
 pub(crate) use footer::FooterVerifier;
 pub use memory_file::MemoryFileWriter;
 pub use upload::Upload;

@@ -10,7 +10,7 @@ use crate::Extent;
 use crate::format::directory::{ColumnPages, Page, encode_page_set};
 
 /// What the pages of one row would take if they compressed as well as long ones. They take up to a third more.
-const TARGET_STORED_BYTES: usize = 44 << 10;
+const TARGET_STORED_BYTES: usize = 34 << 10;
 const MAX_DECODED_BYTES: usize = 1 << 20;
 const MAX_PAGE_ROW_COUNT: usize = 4096;
 
