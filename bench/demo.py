@@ -5,6 +5,7 @@ import os
 import tempfile
 from pathlib import Path
 
+from bench.histories import History
 from bench.measurement import measure_cluster
 from harness import ENGINES, Cluster, workload
 from harness.command import run_main
@@ -59,7 +60,7 @@ def run_demo() -> None:
         print(f"  {len(sizes)} Parquet files, {sum(sizes) / 1e6:.1f} MB")
         print_step(f"Running the standard mix with {arguments.clients} pgbench clients, beside two analysts")
         options = LoadOptions(arguments.orders, arguments.duration, client_count=arguments.clients)
-        measurement = measure_cluster(cluster, options, analyst_count=2)
+        measurement = measure_cluster(History(cluster), options, analyst_count=2)
         print(measurement.format_details())
         print_step("Checking the revenue reports")
         print_checked_report(cluster)

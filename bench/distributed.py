@@ -1,7 +1,7 @@
 """Drives a cluster from several machines, whose clocks must agree.
 
 Run `load` on each client machine, `analyze` on any for analysts, and `observe` once, all with the same --start-time,
-then `report` on their files.
+then `report` on their files. On a computed history, `check` then compares the rows with what the clients asked for.
 """
 
 import argparse
@@ -13,13 +13,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from bench.histogram import Histogram
+from bench.histories import open_history
 from bench.measurement import Measurement, Usage, get_cluster_usage, subtract_usage
 from bench.monitor import Observations, observe_cluster, run_analysts
-from bench.options import add_load_arguments, build_load_options
+from bench.options import add_load_arguments, add_report_argument, build_load_options
 from bench.plots import plot_measurements
 from harness import Cluster, workload
 from harness.command import run_main
-from harness.workload import LoadOptions, PgbenchRun
+from harness.workload import ClientLog, LoadOptions, PgbenchRun
 
 USAGE_INTERVAL_SECONDS = 5
 # A failover aborts transactions with 40001. Their latency includes the retries.
@@ -31,6 +32,8 @@ class LoadRecord:
     options: LoadOptions
     histogram: Histogram
     errors: list[str]
+    # Empty if a transaction failed.
+    client_logs: list[ClientLog]
 
 
 @dataclass
@@ -59,8 +62,14 @@ def parse_arguments() -> argparse.Namespace:
         "--analysts", type=int, required=True, help="clients, half each on DuckDB and the query server"
     )
     analyze.set_defaults(run=run_analysis)
-    for command in (load, observe, analyze):
+    check = commands.add_parser("check", help="check a computed history against the files of any loads")
+    check.add_argument("files", type=Path, nargs="+", help="written by load; trusted like code")
+    check.set_defaults(run=check_client_logs)
+    for command in (observe, analyze):
+        add_report_argument(command)
+    for command in (load, observe, analyze, check):
         command.add_argument("--config", type=Path, required=True, help="the configuration file of the cluster")
+    for command in (load, observe, analyze):
         command.add_argument("--start-time", type=int, required=True, help="in seconds since 1970")
         command.add_argument("--output", type=Path, required=True, help="the file to write")
     report = commands.add_parser("report", help="combine the files of one run")
@@ -81,21 +90,23 @@ def write_record(record: LoadRecord | ObserverRecord | Observations, path: Path)
 
 def run_load(arguments: argparse.Namespace) -> None:
     cluster = Cluster(arguments.config.parent, arguments.config)
-    options = dataclasses.replace(build_load_options(arguments), extra_arguments=RETRY_ARGUMENTS)
+    options = dataclasses.replace(build_load_options(arguments, open_history(cluster)), extra_arguments=RETRY_ARGUMENTS)
     endpoints = [cluster.get_postgres_environment(index) for index in arguments.computes]
     sleep_until(arguments.start_time)
     with PgbenchRun(endpoints, options) as run:
         errors = run.wait_for_errors()
         histogram = Histogram.from_log(run.read_transactions(), list(workload.MIXES[options.mix]))
-    write_record(LoadRecord(options, histogram, errors), arguments.output)
+        client_logs = [] if errors else run.read_client_logs()
+    write_record(LoadRecord(options, histogram, errors, client_logs), arguments.output)
 
 
 def run_observer(arguments: argparse.Namespace) -> None:
     cluster = Cluster(arguments.config.parent, arguments.config)
-    record = ObserverRecord(arguments.start_time, workload.count_rows(cluster))
+    history = open_history(cluster, arguments.whole_reports)
+    record = ObserverRecord(arguments.start_time, history.count_rows())
     if time.time() > arguments.start_time:
         raise ValueError(f"--start-time {arguments.start_time} passed before the rows were counted")
-    with observe_cluster(cluster, 0, arguments.duration) as record.observations:
+    with observe_cluster(history, 0, arguments.duration) as record.observations:
         for second in range(0, arguments.duration + 1, USAGE_INTERVAL_SECONDS):
             # A request to a silent node takes several intervals.
             if time.time() > arguments.start_time + second + 1:
@@ -105,21 +116,34 @@ def run_observer(arguments: argparse.Namespace) -> None:
                 record.usages[second] = get_cluster_usage(cluster)
             except OSError as error:
                 print(f"  {second:4} s  no CPU time: {error}", flush=True)
-    record.new_row_counts = workload.count_rows(cluster)
+    record.new_row_counts = history.count_rows()
     write_record(record, arguments.output)
-    workload.check_final_state(cluster)
+    history.check_final_state()
 
 
 def run_analysis(arguments: argparse.Namespace) -> None:
-    cluster = Cluster(arguments.config.parent, arguments.config)
+    history = open_history(Cluster(arguments.config.parent, arguments.config), arguments.whole_reports)
     sleep_until(arguments.start_time)
-    with run_analysts(cluster, arguments.analysts) as query_durations:
+    with run_analysts(history, arguments.analysts) as query_durations:
         sleep_until(arguments.start_time + arguments.duration)
     write_record(Observations(query_durations=query_durations), arguments.output)
 
 
+def read_records(paths: list[Path]) -> list[object]:
+    return [pickle.loads(gzip.decompress(path.read_bytes())) for path in paths]
+
+
+def check_client_logs(arguments: argparse.Namespace) -> None:
+    history = open_history(Cluster(arguments.config.parent, arguments.config))
+    for path, record in zip(arguments.files, read_records(arguments.files), strict=True):
+        if not isinstance(record, LoadRecord) or record.errors:
+            raise ValueError(f"{path} is not the file of a load without errors")
+        history.client_logs += record.client_logs
+    history.check_final_state()
+
+
 def print_report(arguments: argparse.Namespace) -> None:
-    records = [pickle.loads(gzip.decompress(path.read_bytes())) for path in arguments.files]
+    records = read_records(arguments.files)
     loads = [record for record in records if isinstance(record, LoadRecord)]
     [observer] = [record for record in records if isinstance(record, ObserverRecord)]
     for analysis in (record for record in records if isinstance(record, Observations)):
@@ -143,7 +167,9 @@ def print_report(arguments: argparse.Namespace) -> None:
     # A difference between the machines' clocks shortens a pause in the merged histogram.
     pauses = (load.histogram.select_seconds(start_time, end_time).compute_longest_pause_seconds() for load in loads)
     print(measurement.format_details(max(pauses)))
-    print(f"{measurement.compute_rate():.0f} transactions/s, p99 {measurement.compute_p99_ms():.2f} ms")
+    print(
+        options.add_label(f"{measurement.compute_rate():.0f} transactions/s, p99 {measurement.compute_p99_ms():.2f} ms")
+    )
     if errors := [error for load in loads for error in load.errors]:
         raise AssertionError(f"{len(errors)} pgbench runs failed, such as {errors[0]}")
     workload.compare_row_counts(observer.old_row_counts, observer.new_row_counts, histogram.count_by_script())

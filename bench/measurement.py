@@ -13,9 +13,10 @@ from pathlib import Path
 import psutil
 
 from bench.histogram import Histogram
+from bench.histories import History
 from bench.monitor import Observations, observe_cluster
 from harness import Cluster, workload
-from harness.workload import LoadOptions, PgbenchRun
+from harness.workload import ClientLog, LoadOptions, PgbenchRun
 
 PERCENTILES = (50, 99, 99.9)
 HOT_SCRIPT_NAMES = ("place_order", "update_status", "flash_sale")
@@ -32,6 +33,7 @@ class Measurement:
     observations: Observations = field(default_factory=Observations)
     # By script, with the transactions of the warm-up.
     acknowledged_counts: Mapping[str, int] = field(default_factory=dict)
+    client_logs: Sequence[ClientLog] = ()
 
     def compute_rate(self) -> float:
         return self.transactions.compute_rate()
@@ -44,6 +46,8 @@ class Measurement:
 
     def format_details(self, pause_seconds: float | None = None) -> str:
         lines = [f"  {'transaction':<14}{'count':>12}" + "".join(f"{f'p{rank} ms':>12}" for rank in PERCENTILES)]
+        if self.options.history_label:
+            lines.insert(0, f"  on a {self.options.history_label}")
         counts = self.transactions.count_by_script()
         hot_names = [name for name in counts if name in HOT_SCRIPT_NAMES]
         for label, names in [*((name, [name]) for name in counts), ("hot", hot_names), ("all", list(counts))]:
@@ -96,18 +100,20 @@ def measure_load(
         time.sleep(max(0, start_second - time.time()))
         old_usage = add_client_usage(get_usage(), [process.pid for process in run.processes])
         histogram = Histogram.from_log(run.wait_for_transactions(), list(workload.MIXES[options.mix]))
-    usage = subtract_usage(add_client_usage(get_usage()), old_usage)
+        usage = subtract_usage(add_client_usage(get_usage()), old_usage)
+        client_logs = run.read_client_logs()
     transactions = histogram.select_seconds(start_second, histogram.get_end_unix_second())
-    return Measurement(system, options, transactions, usage, acknowledged_counts=histogram.count_by_script())
+    return Measurement(system, options, transactions, usage, Observations(), histogram.count_by_script(), client_logs)
 
 
-def measure_cluster(cluster: Cluster, options: LoadOptions, analyst_count: int) -> Measurement:
+def measure_cluster(history: History, options: LoadOptions, analyst_count: int) -> Measurement:
     """Runs the load beside the analysts, then checks that exactly the acknowledged rows were added."""
-    old_counts = workload.count_rows(cluster)
+    cluster, old_counts = history.cluster, history.count_rows()
     endpoints = [cluster.get_postgres_environment(index) for index in range(len(cluster.get_node_names("compute")))]
-    with observe_cluster(cluster, analyst_count, options.duration_seconds) as observations:
+    with observe_cluster(history, analyst_count, options.duration_seconds) as observations:
         measurement = measure_load("waterline", endpoints, options, lambda: get_cluster_usage(cluster))
-    workload.check_row_growth(cluster, old_counts, measurement.acknowledged_counts)
+    workload.compare_row_counts(old_counts, history.count_rows(), measurement.acknowledged_counts)
+    history.client_logs += measurement.client_logs
     return dataclasses.replace(measurement, observations=observations)
 
 

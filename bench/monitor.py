@@ -13,11 +13,10 @@ import adbc_driver_manager
 import duckdb
 import numpy
 
+from bench.histories import History
 from harness import Cluster, Engine
-from harness.workload import INVARIANTS, REPORTS
 
 SAMPLE_INTERVAL_SECONDS = 1
-ANALYST_ENGINES: tuple[Engine, ...] = ("duckdb", "query-server")
 
 
 @dataclass(frozen=True)
@@ -46,11 +45,11 @@ class Observations:
 
 
 @contextmanager
-def observe_cluster(cluster: Cluster, analyst_count: int, duration_seconds: int) -> Iterator[Observations]:
+def observe_cluster(history: History, analyst_count: int, duration_seconds: int) -> Iterator[Observations]:
     """Runs the sampler and the analysts during the block. The value is filled at its end."""
     observations, stop_event = Observations(), threading.Event()
-    with ThreadPoolExecutor(1) as executor, run_analysts(cluster, analyst_count) as observations.query_durations:
-        sampler = executor.submit(sample_lag, cluster, stop_event, max(2, duration_seconds // 10))
+    with ThreadPoolExecutor(1) as executor, run_analysts(history, analyst_count) as observations.query_durations:
+        sampler = executor.submit(sample_lag, history.cluster, stop_event, max(2, duration_seconds // 10))
         try:
             yield observations
         finally:
@@ -59,13 +58,13 @@ def observe_cluster(cluster: Cluster, analyst_count: int, duration_seconds: int)
 
 
 @contextmanager
-def run_analysts(cluster: Cluster, analyst_count: int) -> Iterator[list[float]]:
+def run_analysts(history: History, analyst_count: int) -> Iterator[list[float]]:
     """Runs the analysts during the block. The value receives their queries' durations at its end."""
     durations: list[float] = []
     stop_event = threading.Event()
     with ThreadPoolExecutor(max(1, analyst_count)) as executor:
-        engines = itertools.islice(itertools.cycle(ANALYST_ENGINES), analyst_count)
-        analysts = [executor.submit(run_analyst, cluster, stop_event, engine) for engine in engines]
+        engines = itertools.islice(itertools.cycle(history.list_analyst_engines()), analyst_count)
+        analysts = [executor.submit(run_analyst, history, stop_event, engine) for engine in engines]
         try:
             yield durations
         finally:
@@ -94,21 +93,21 @@ def sample_lag(cluster: Cluster, stop_event: threading.Event, progress_interval_
     return samples
 
 
-def run_analyst(cluster: Cluster, stop_event: threading.Event, engine: Engine) -> list[float]:
-    """Alternates reports and invariants until `stop_event` is set, and returns each query's duration in seconds."""
+def run_analyst(history: History, stop_event: threading.Event, engine: Engine) -> list[float]:
+    """Runs reports and invariants until `stop_event` is set, and returns each query's duration in seconds."""
     durations = []
-    for statement in itertools.chain.from_iterable(zip(itertools.cycle(REPORTS), itertools.cycle(INVARIANTS))):
+    for statement, is_invariant in history.iter_analyst_statements():
         if stop_event.is_set():
             break
         start_time = time.monotonic()
         try:
-            rows = cluster.query(statement, engine)
+            rows = history.cluster.query(statement, engine)
         except (duckdb.Error, adbc_driver_manager.Error, OSError) as error:
             print(f"  {engine} failed: {error}", flush=True)
             durations.append(math.nan)
             stop_event.wait(SAMPLE_INTERVAL_SECONDS)
             continue
         durations.append(time.monotonic() - start_time)
-        if statement in INVARIANTS and rows != [(0,)]:
+        if is_invariant and rows != [(0,)]:
             raise AssertionError(f"{engine} returned {rows}, expected 0, for:\n{statement}")
     return durations

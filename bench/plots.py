@@ -29,7 +29,8 @@ def plot_measurements(measurements: list[Measurement], path: Path) -> None:
 
     options = measurements[0].options
     load = f"up to {options.rate:,}/s offered" if options.rate else "closed loop"
-    rate_axes.set_title(f"{options.mix} mix, {options.form} form, {options.client_count} clients, {load}")
+    title = f"{options.mix} mix, {options.form} form, {options.client_count} clients, {load}\n{options.history_label}"
+    rate_axes.set_title(title.strip())
     rate_axes.set(ylabel="transactions/s", ylim=(0, None))
     rate_axes.legend()
     latency_axes.set(ylabel="p99 latency (ms)", yscale="log")

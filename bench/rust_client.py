@@ -6,7 +6,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+from bench.histories import History
 from bench.measurement import add_client_usage, format_usage, get_cluster_usage, subtract_usage
+from bench.options import build_load_options
 from harness import Cluster, workload
 from harness.cluster import run_process
 from harness.paths import WATERLINE_BINARY
@@ -53,18 +55,20 @@ def drain_backlog(cluster: Cluster, transaction_count: int) -> str:
     return f"  folded {transaction_count:,} transactions in {seconds:.1f} s: {transaction_count / seconds:.0f}/s"
 
 
-def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
+def run_rust_client(arguments: argparse.Namespace, history: History) -> str:
     """Prints the details, checks that exactly the acknowledged rows were added, and returns the rate and the p99."""
+    cluster, options = history.cluster, build_load_options(arguments, history)
     cluster.tier(evict=arguments.history == "cold")
     thread_count = arguments.threads or max(1, arguments.clients // CLIENTS_PER_THREAD)
-    old_counts, old_usage = workload.count_rows(cluster), add_client_usage(get_cluster_usage(cluster))
+    old_counts, old_usage = history.count_rows(), add_client_usage(get_cluster_usage(cluster))
     old_change_count = count_owner_changes(cluster)
     if arguments.backlog:
         cluster.pause_node(*cluster.get_node_names("transcoder"))
     with inject_fault(arguments, cluster):
         *details, acknowledged_line, result_line = run_process(
             WATERLINE_BINARY.with_name("waterline-client-bench"),
-            *(f"--config={cluster.config_path}", f"--orders={arguments.orders}", f"--mix={arguments.mix}"),
+            *(f"--config={cluster.config_path}", f"--orders={options.order_count}", f"--mix={arguments.mix}"),
+            f"--customers={options.get_customer_count()}",
             *(f"--threads={thread_count}", f"--concurrency={arguments.clients // thread_count}"),
             *(f"--seconds={arguments.duration}", f"--warmup-seconds={arguments.warmup}"),
             *(["--no-increments"] if arguments.overload else []),
@@ -81,5 +85,5 @@ def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
         details.append(f"moved_shards={count_owner_changes(cluster) - old_change_count:.0f}")
         details.append(format_usage(usage, transaction_count))
     print(*details, sep="\n", flush=True)
-    workload.check_row_growth(cluster, old_counts, acknowledged_counts)
+    workload.compare_row_counts(old_counts, history.count_rows(), acknowledged_counts)
     return "{tps} transactions/s, p99 {p99_ms} ms".format(**parse_fields(result_line))

@@ -14,6 +14,8 @@ from typing import Any
 import numpy
 import psutil
 
+from bench.histogram import Histogram
+from bench.histories import History, open_history
 from bench.monitor import observe_cluster
 from bench.options import add_load_arguments, build_load_options
 from harness import Cluster, workload
@@ -133,12 +135,13 @@ def print_latencies(columns: dict[str, Any], script_names: list[str], machine_sa
         print(f"{name}: {values.mean():.2f}, and {numpy.average(values, weights=slow_counts):.2f} for the slowest 1%")
 
 
-def profile_load(cluster: Cluster, options: LoadOptions, warmup_seconds: int, profile_path: Path) -> None:
+def profile_load(history: History, options: LoadOptions, warmup_seconds: int, profile_path: Path) -> None:
+    cluster = history.cluster
     """The nodes' timers include the warm-up."""
     seconds = options.duration_seconds
     run_options = dataclasses.replace(options, duration_seconds=warmup_seconds + seconds + COOLDOWN_SECONDS)
     perf_options = ["--all-cpus", "--event=cpu-clock", f"--freq={SAMPLES_PER_SECOND}", "-g", "--kernel-callchains"]
-    old_counts, nodes, old_metrics = workload.count_rows(cluster), cluster.get_status()["nodes"], sum_metrics(cluster)
+    old_counts, nodes, old_metrics = history.count_rows(), cluster.get_status()["nodes"], sum_metrics(cluster)
     with PgbenchRun.start(cluster, run_options) as run:
         time.sleep(warmup_seconds)
         roles = get_process_roles(nodes, run)
@@ -149,7 +152,8 @@ def profile_load(cluster: Cluster, options: LoadOptions, warmup_seconds: int, pr
             threads = read_run_queue_seconds(roles)
         transactions = run.wait_for_transactions()
     metrics = sum_metrics(cluster)
-    workload.check_acknowledged_rows(cluster, old_counts, options.mix, transactions)
+    counts = Histogram.from_log(transactions, list(workload.MIXES[options.mix])).count_by_script()
+    workload.compare_row_counts(old_counts, history.count_rows(), counts)
     columns = {name: transactions[name].to_numpy() for name in transactions.column_names}
     print_latencies(columns, list(workload.MIXES[options.mix]), machine_samples)
     queue_seconds: dict[str, float] = defaultdict(float)
@@ -161,13 +165,13 @@ def profile_load(cluster: Cluster, options: LoadOptions, warmup_seconds: int, pr
 
 def run_benchmark() -> None:
     arguments = parse_arguments()
-    cluster = Cluster(arguments.dir)
+    history = open_history(Cluster(arguments.dir))
     with (
         tempfile.TemporaryDirectory(prefix="waterline-profile-") as directory,
-        observe_cluster(cluster, arguments.analysts, arguments.duration * 10) as observations,
+        observe_cluster(history, arguments.analysts, arguments.duration * 10) as observations,
     ):
-        profile_load(cluster, build_load_options(arguments), arguments.warmup, Path(directory) / "perf.data")
-    print("\n".join(observations.format_lines()))
+        profile_load(history, build_load_options(arguments, history), arguments.warmup, Path(directory) / "perf.data")
+    print(build_load_options(arguments, history).add_label("\n".join(observations.format_lines())))
 
 
 run_main(run_benchmark)

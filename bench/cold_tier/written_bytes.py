@@ -12,6 +12,7 @@ from pathlib import Path
 import psycopg
 
 from bench.cold_tier.common import format_samples
+from bench.histories import History
 from bench.measurement import Measurement, measure_cluster
 from bench.peer import NODE_ROLES, Peer, start_peer
 from harness import Cluster, CommandError, wait_until
@@ -79,7 +80,9 @@ def compare_written_bytes(cluster: Cluster, options: LoadOptions, run_count: int
             for _ in range(run_count):
                 old_counters = sum_counters(cluster)
                 own_bytes, own_run = measure_device_bytes(
-                    cluster.directory, lambda: measure_cluster(cluster, options, analyst_count=0), finish_compaction
+                    cluster.directory,
+                    lambda: measure_cluster(History(cluster), options, analyst_count=0),
+                    finish_compaction,
                 )
                 parts = ", ".join(
                     f"{label} {(value - old_counters[label]) / len(own_run.transactions):.0f}"

@@ -1,6 +1,7 @@
 """The reference workload: loading, pgbench runs, invariants and reports."""
 
 import os
+import secrets
 import subprocess
 import tempfile
 from collections.abc import Mapping, Sequence
@@ -9,6 +10,7 @@ from pathlib import Path
 from types import TracebackType
 from typing import Self
 
+import numpy
 import pyarrow
 import pyarrow.csv
 
@@ -39,6 +41,10 @@ def read_statements(file_name: str) -> list[str]:
 
 INVARIANTS = read_statements("invariants.sql")
 REPORTS = read_statements("reports.sql")
+
+
+def get_default_customer_count(order_count: int) -> int:
+    return min(max(1000, order_count // 10), 500_000_000)
 
 
 def load_history(cluster: Cluster, order_count: int) -> None:
@@ -88,6 +94,25 @@ class LoadOptions:
     extra_arguments: Sequence[str] = field(default_factory=tuple)
     # Benchmarks run this much longer, and leave it out of their figures.
     warmup_seconds: int = 0
+    customer_count: int | None = None
+    # Follows every figure of a history that is not stored.
+    history_label: str = ""
+
+    def get_customer_count(self) -> int:
+        return self.customer_count or get_default_customer_count(self.order_count)
+
+    def add_label(self, figures: str) -> str:
+        return f"{figures}, on a {self.history_label}" if self.history_label else figures
+
+
+@dataclass(frozen=True)
+class ClientLog:
+    """What determines the arguments of the transactions of one pgbench process."""
+
+    options: LoadOptions
+    seed: int
+    # For each client, the index in the mix of each of its transactions.
+    script_indexes: list[bytes]
 
 
 class PgbenchRun:
@@ -100,21 +125,24 @@ class PgbenchRun:
         scripts = WORKLOAD_DIRECTORY / options.form
         command = [
             str(POSTGRES_BIN_DIRECTORY / "pgbench"),
-            *("--no-vacuum", "--protocol=prepared", "--log", "--random-seed=rand", "--define=placed_count=0"),
+            *("--no-vacuum", "--protocol=prepared", "--log", "--define=placed_count=0"),
             f"--client={client_count}",
             f"--jobs={min(8, (client_count + 31) // 32)}",
             f"--time={options.duration_seconds}",
             f"--define=order_count={options.order_count}",
+            *([f"--define=scale={options.customer_count}"] if options.customer_count else []),
             *([f"--rate={options.rate / len(endpoints)}"] if options.rate else []),
             *(f"--file={scripts / name}.sql@{weight}" for name, weight in MIXES[options.mix].items()),
             *options.extra_arguments,
         ]
+        self.options, self.client_count = options, client_count
+        self.seeds = [secrets.randbits(63) for _ in endpoints]
         self.processes = []
         for index, endpoint in enumerate(endpoints):
             with self.get_output_path(index).open("w") as output:
                 self.processes.append(
                     subprocess.Popen(
-                        command,
+                        [command[0], f"--random-seed={self.seeds[index]}", *command[1:]],
                         cwd=self.log_directory.name,
                         env={**os.environ, **endpoint},
                         stdout=output,
@@ -158,7 +186,18 @@ class PgbenchRun:
             raise CommandError(errors[0])
         return self.read_transactions()
 
-    def read_transactions(self) -> pyarrow.Table:
+    def read_client_logs(self) -> list[ClientLog]:
+        """Every transaction must have succeeded."""
+        logs = []
+        for process, seed in zip(self.processes, self.seeds, strict=True):
+            transactions = self.read_transactions(str(process.pid))
+            transactions = transactions.sort_by([("client", "ascending"), ("number", "ascending")])
+            ends = numpy.searchsorted(transactions["client"].to_numpy(), range(1, self.client_count))
+            script_indexes = numpy.split(transactions["script_index"].to_numpy().astype(numpy.uint8), ends)
+            logs.append(ClientLog(self.options, seed, [indexes.tobytes() for indexes in script_indexes]))
+        return logs
+
+    def read_transactions(self, process_id: str | None = None) -> pyarrow.Table:
         """Returns one row of `LOG_COLUMNS` per acknowledged transaction."""
         log_fields = [f"f{index}" for index in range(len(LOG_COLUMNS))]
         tables = [
@@ -169,7 +208,7 @@ class PgbenchRun:
                 pyarrow.csv.ConvertOptions(null_values=["failed"], include_columns=log_fields),
             )
             for path in Path(self.log_directory.name).glob("pgbench_log.*")
-            if path.stat().st_size > 0
+            if path.stat().st_size > 0 and process_id in (None, path.name.split(".")[1])
         ]
         return pyarrow.concat_tables(tables).rename_columns(LOG_COLUMNS).drop_null()
 

@@ -40,6 +40,9 @@ struct Options {
     /// The `order_count` of the loaded history.
     #[arg(long)]
     orders: i64,
+    /// The number of customers in the loaded history.
+    #[arg(long)]
+    customers: i64,
     #[arg(long, value_enum, default_value = "standard")]
     mix: Mix,
     /// Each thread has its own session.
@@ -155,7 +158,7 @@ async fn run_thread(
         let system = OrderSystem::new(client.open_transaction(), tables, free_ids.clone(), !options.no_increments);
         let seed = options.seed << 32 | (thread_index * options.concurrency + index);
         tasks.spawn(run_client(
-            SimulatedClient::new(system, options.mix, options.orders, seed),
+            SimulatedClient::new(system, options.mix, options.orders, options.customers, seed),
             options.clone(),
             start,
             timeline.clone(),

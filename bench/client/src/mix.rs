@@ -43,17 +43,19 @@ pub struct SimulatedClient {
     pub rerun_count: u64,
     mix: Mix,
     order_count: i64,
+    customer_count: i64,
     recent_orders: VecDeque<i64>,
 }
 
 impl SimulatedClient {
-    pub fn new(system: OrderSystem, mix: Mix, order_count: i64, seed: u64) -> Self {
+    pub fn new(system: OrderSystem, mix: Mix, order_count: i64, customer_count: i64, seed: u64) -> Self {
         Self {
             system,
             random: SmallRng::seed_from_u64(seed),
             rerun_count: 0,
             mix,
             order_count,
+            customer_count,
             recent_orders: VecDeque::new(),
         }
     }
@@ -69,7 +71,7 @@ impl SimulatedClient {
     }
 
     fn generate_cart(&mut self) -> Cart {
-        let customer_count = (self.order_count / 10).max(1000);
+        let customer_count = self.customer_count;
         let rank = (100.0 * (1.0 + customer_count as f64 / 100.0).powf(self.random.random()) - 100.0) as i64;
         let is_flash_sale = self.mix == Mix::FlashSale;
         let first_product_id = match is_flash_sale {
@@ -79,7 +81,7 @@ impl SimulatedClient {
             false => self.random.random_range(1..=PRODUCT_COUNT),
         };
         Cart {
-            customer_id: 1 + rank * 2_654_435_761 % customer_count,
+            customer_id: 1 + rank * 1_327_217_609 % customer_count,
             first_product_id,
             line_count: self.random.random_range(1..=5),
             seed: self.random.random_range(0..i64::MAX),

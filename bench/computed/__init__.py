@@ -1,0 +1,1 @@
+"""The computed history, whose column files `bench/history` generates on demand."""
