@@ -14,8 +14,8 @@ use waterline_ipc::dispatch::{Completion, DetachedBlock};
 use waterline_ipc::sessions::SessionCounter;
 use waterline_types::Result;
 
-use super::attempt::CommitFailure;
 use super::batch::Batch;
+use super::pending::RequestFailure;
 use super::{End, PooledSession};
 use crate::frontend::wire::iter_messages;
 
@@ -78,17 +78,17 @@ impl PooledSession {
             && !has_open_portal
     }
 
-    /// Executes the `request` of `Outcome::Unvalidated`. After a failure the block is as it was before the batch.
+    /// Executes the `request` of `PendingRequest::Validation`. After a failure the block is as it was before the batch.
     pub(super) async fn validate_statements(
         &mut self,
         request: Box<Request>,
         early_position: Option<EarlyPosition>,
         completion: &mut Completion,
-    ) -> Result<(), CommitFailure> {
+    ) -> Result<(), RequestFailure> {
         let result = tokio::select! {
             biased;
-            result = self.channel.validate_statements(*request, early_position) => result.map_err(CommitFailure::Storage),
-            cause = self.signals.wait_for_interruption(self.statement_deadline) => Err(CommitFailure::Interrupted(cause)),
+            result = self.channel.validate_statements(*request, early_position) => result.map_err(RequestFailure::Storage),
+            cause = self.signals.wait_for_interruption(self.statement_deadline) => Err(RequestFailure::Interrupted(cause)),
         };
         self.channel.end_reads();
         if let Ok(lsn) = result {
@@ -161,13 +161,13 @@ impl PooledSession {
         Ok(Some(output))
     }
 
-    async fn commit_block(&mut self, block: DetachedBlock, batch: &Batch) -> Result<(), CommitFailure> {
+    async fn commit_block(&mut self, block: DetachedBlock, batch: &Batch) -> Result<(), RequestFailure> {
         match self.build_commit_request(block).await {
             Ok(Some(request)) => self.run_deferred_commit(request, batch).await,
             Ok(None) => Ok(()),
             Err(error) => {
                 Box::pin(self.roll_back_block()).await;
-                Err(CommitFailure::Storage(error))
+                Err(RequestFailure::Storage(error))
             }
         }
     }

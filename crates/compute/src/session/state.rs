@@ -79,8 +79,9 @@ impl PortableState {
         self.deferred_begin.is_some_and(|begin| begin.is_aborted)
     }
 
-    /// Returns the status byte of ReadyForQuery. The session must have no transaction on a backend.
+    /// Returns the status byte of ReadyForQuery.
     pub fn get_detached_status(&self) -> u8 {
+        debug_assert!(!self.has_backend_transaction(), "only a backend has the status of its transaction");
         self.deferred_begin.map_or(b'I', |begin| if begin.is_aborted { b'E' } else { b'T' })
     }
 

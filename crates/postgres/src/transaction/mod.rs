@@ -17,13 +17,14 @@ pub mod savepoints;
 pub mod snapshot;
 pub mod speculation;
 pub mod spill;
+pub mod state;
 pub mod suspension;
 pub mod table_counts;
 pub mod temporary_tables;
 pub mod waits;
 pub mod write_marks;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::ffi::c_void;
 
 use pgrx::{pg_guard, pg_sys};
@@ -38,6 +39,7 @@ use crate::pg::local::BackendLocal;
 use crate::pg::settings;
 use crate::session::pool;
 use crate::transaction::catalog::freshness;
+use crate::transaction::state::TRANSACTION;
 use crate::transaction::waits::{epochs, table_waits};
 
 const TOP_NESTING_LEVEL: i32 = 1;
@@ -61,7 +63,6 @@ struct Session {
 }
 
 static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
-static NESTING_LEVEL: BackendLocal<Cell<i32>> = BackendLocal::new(Cell::new(TOP_NESTING_LEVEL));
 
 pub unsafe fn install_hooks() {
     bulk::define_settings();
@@ -148,9 +149,9 @@ impl Session {
             spill::configure_spilling(&mut self.transaction);
             bulk::configure_transaction(&mut self.transaction)?;
         }
-        if self.get_savepoint_level() < NESTING_LEVEL.get() {
+        if self.get_savepoint_level() < TRANSACTION.nesting_level.get() {
             let savepoint = self.create_savepoint()?;
-            self.savepoints.push((NESTING_LEVEL.get(), savepoint));
+            self.savepoints.push((TRANSACTION.nesting_level.get(), savepoint));
         }
         self.enclosing_violation.take().map_or(Ok(()), Err)
     }
@@ -276,7 +277,7 @@ pub fn try_check_inserts() -> bool {
 }
 
 pub fn is_in_subtransaction() -> bool {
-    NESTING_LEVEL.get() > TOP_NESTING_LEVEL
+    TRANSACTION.nesting_level.get() > TOP_NESTING_LEVEL
 }
 
 /// A transaction with a strong lock, an advisory lock or a transaction id has local effects that must follow its outcome.
@@ -327,13 +328,10 @@ unsafe fn end_transaction() {
     table::attach_row_ids(None);
     table::deleted_versions::clear_versions();
     snapshot::end_transaction();
-    first_statement::end_transaction();
     crate::transaction::waits::end_transaction();
     crate::access::sequence::clear_old_values();
     crate::pg::huge_pages::count_transaction();
-    NESTING_LEVEL.set(TOP_NESTING_LEVEL);
-    savepoints::end_transaction();
-    freshness::set_resumed_catalog_lsn(None);
+    TRANSACTION.reset();
     let is_repeated = speculation::is_discarded_in_block();
     if is_repeated {
         suspension::undo_statements();
@@ -398,8 +396,8 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     use pg_sys::SubXactEvent::{SUBXACT_EVENT_ABORT_SUB, SUBXACT_EVENT_COMMIT_SUB, SUBXACT_EVENT_START_SUB};
     let level = pg_sys::GetCurrentTransactionNestLevel();
     match event {
-        SUBXACT_EVENT_START_SUB => return NESTING_LEVEL.set(level),
-        SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB => NESTING_LEVEL.set(level - 1),
+        SUBXACT_EVENT_START_SUB => return TRANSACTION.nesting_level.set(level),
+        SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB => TRANSACTION.nesting_level.set(level - 1),
         _ => return,
     }
     savepoints::end_subtransaction(event == SUBXACT_EVENT_ABORT_SUB);

@@ -21,6 +21,7 @@ use crate::pg::{ffi, settings};
 use crate::transaction::StorageTransaction;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::catalog::{FIRST_USER_OID, freshness, local_snapshots, progress};
+use crate::transaction::state::TRANSACTION;
 use crate::transaction::waits::epochs::{self, Epoch};
 use crate::transaction::waits::queue_waits;
 use crate::transaction::{self, first_statement, lock_releases, parallel, past, speculation};
@@ -112,7 +113,6 @@ pub fn is_in_nested_query() -> bool {
 
 pub fn end_transaction() {
     local_snapshots::prepare_next_transaction();
-    freshness::set_has_imported_snapshot(false);
     let mut positions = POSITIONS.borrow_mut();
     positions.transaction_lsn = None;
     positions.leased_history_lsn = None;
@@ -245,7 +245,7 @@ unsafe fn get_transaction_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
 
 /// Makes the transaction read at the position of another one's exported snapshot.
 pub unsafe fn import_position(lsn: Lsn) {
-    freshness::set_has_imported_snapshot(true);
+    TRANSACTION.has_imported_snapshot.set(true);
     use_earlier_position(lsn);
 }
 

@@ -7,16 +7,16 @@ use waterline_transaction::SuspendedTransaction;
 
 use super::{SESSION, Session, speculation, with, with_active};
 use crate::pg::local::BackendLocal;
+use crate::transaction::state::BATCH;
 
-/// The request number with which the batch has resumed its transaction, or 0. After `undo_statements`, the last one that it used.
-static REQUEST_NUMBER: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
 /// PostgreSQL's transaction is ending, and the block continues without it.
 static IS_DETACHING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn resume_transaction(suspended: &SuspendedTransaction) {
+    debug_assert!(with_active(|_| ()).is_none(), "the previous storage transaction must have ended");
     with(|transaction| transaction.resume(suspended));
     SESSION.borrow_mut().iter_mut().for_each(|session| session.is_used = false);
-    REQUEST_NUMBER.set(suspended.request_number);
+    BATCH.request_number.set(suspended.request_number);
 }
 
 pub fn can_suspend() -> bool {
@@ -43,17 +43,12 @@ pub fn is_detaching() -> bool {
 pub(super) fn undo_statements() {
     let Ok(mut session) = SESSION.try_borrow_mut() else { return };
     if let Some(Session { transaction, is_active: is_active @ true, .. }) = &mut *session
-        && REQUEST_NUMBER.get() > 0
+        && BATCH.request_number.get() > 0
     {
         let last_number = transaction.get_request_number();
         // If this fails, the locks are held until the block ends, which is safe.
-        let _ = block_on(transaction.release_locks(REQUEST_NUMBER.replace(last_number) + 1..=last_number));
+        let _ = block_on(transaction.release_locks(BATCH.request_number.replace(last_number) + 1..=last_number));
         transaction.abandon();
         *is_active = false;
     }
-}
-
-/// Must run after each batch. Returns the value of `Completion::last_request_number`.
-pub fn take_request_number() -> u32 {
-    REQUEST_NUMBER.take()
 }

@@ -20,6 +20,7 @@ use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::transaction::catalog::freshness;
 use crate::transaction::savepoints::{self, Savepoints};
+use crate::transaction::state::{BATCH, TRANSACTION};
 use crate::transaction::{block_locks, handle, snapshot, speculation, suspension, table_counts};
 use crate::{ddl, session};
 
@@ -55,10 +56,6 @@ struct BackendState {
 static SLOT_INDEX: BackendLocal<Cell<Option<u32>>> = BackendLocal::new(Cell::new(None));
 /// The last batch has ended in a block that did not detach.
 static HAS_KEPT_BACKEND: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// The batch has resumed a block with table counts.
-static HAS_RESUMED_COUNTS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// The batch's last error was 40001.
-static HAS_RETRYABLE_ERROR: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// Has one child for each portal.
 static PORTAL_PARENT_CONTEXT: BackendLocal<Cell<pg_sys::MemoryContext>> =
     BackendLocal::new(Cell::new(std::ptr::null_mut()));
@@ -231,14 +228,14 @@ pub unsafe fn describe_read_only_block() -> DetachedBlock {
 /// Must run at the end of each batch. Leaves no speculation, and no transaction of an attempt that is discarded.
 pub unsafe fn end_batch() -> Option<Detachment> {
     let detachment = detach_or_keep_block();
-    if HAS_RESUMED_COUNTS.take() && speculation::is_discarded() {
+    if BATCH.has_resumed_counts.take() && speculation::is_discarded() {
         table_counts::discard_counts();
     }
     detachment
 }
 
 pub fn record_error(sqlstate: &[u8]) {
-    HAS_RETRYABLE_ERROR.set(sqlstate == b"40001");
+    BATCH.has_retryable_error.set(sqlstate == b"40001");
 }
 
 /// Ends a block that has failed outside its savepoints, and so has no effects left. An overload fails many blocks at once, whose
@@ -253,7 +250,7 @@ unsafe fn try_detach_failed_block() -> Option<Detachment> {
 }
 
 unsafe fn detach_or_keep_block() -> Option<Detachment> {
-    let has_retryable_error = HAS_RETRYABLE_ERROR.take();
+    let has_retryable_error = BATCH.has_retryable_error.take();
     HAS_KEPT_BACKEND.set(false);
     if !pg_sys::IsTransactionBlock() {
         return None;
@@ -288,7 +285,7 @@ pub unsafe fn resume_block(begin: DeferredBegin, block: &DetachedBlock) {
     begin::begin_block(DeferredBegin { is_aborted: false, ..begin });
     block_locks::attach_block(slot_index, client.session_number);
     block_locks::acquire_listed_locks(0, savepoints.get_lock_count(0));
-    freshness::set_resumed_catalog_lsn(Some(block.catalog_lsn));
+    TRANSACTION.resumed_catalog_lsn.set(Some(block.catalog_lsn));
     for _ in 0..block.command_id {
         pg_sys::GetCurrentCommandId(true);
         pg_sys::CommandCounterIncrement();
@@ -303,7 +300,7 @@ pub unsafe fn resume_block(begin: DeferredBegin, block: &DetachedBlock) {
     triggers.into_iter().for_each(|triggers| triggers.queue_events());
     savepoints.restore();
     table_counts::add_counts(pg_sys::MyDatabaseId, block.table_counts.clone());
-    HAS_RESUMED_COUNTS.set(!block.table_counts.is_empty());
+    BATCH.has_resumed_counts.set(!block.table_counts.is_empty());
     if begin.is_aborted {
         pg_sys::AbortCurrentTransaction();
     }

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use pgrx::pg_sys::{self, BackendState, QueryDesc, ResultRelInfo};
 use waterline_ipc::block_on;
-use waterline_transaction::request::LockRequest;
+use waterline_ipc::dispatch::{FailureAction, Outcome, PendingRequest};
 
 use super::interrupts::{
     self, IDLE_IN_TRANSACTION_TIMEOUT, STATEMENT_TIMEOUT, disable_timeout, enable_timeout_after, enable_timeout_at,
@@ -68,15 +68,19 @@ pub unsafe fn try_defer_checks(query: &QueryDesc) -> bool {
     can_defer
 }
 
-/// Must run when a batch completes with `output`. Returns the request for the gateway, if any.
-pub fn take_request(output: &Bytes) -> Option<Box<LockRequest>> {
+/// Must run when a batch completes with `output`. Returns its outcome if it leaves checks to the gateway.
+pub fn take_pending_outcome(output: &Bytes) -> Option<Outcome> {
     let State::Deferred = STATE.take() else { return None };
     let (request, last_number) = transaction::with_active(|transaction| {
         transaction.get_storage_mut().claim_backend();
         (Box::new(transaction.take_check_request()), transaction.get_request_number())
     })?;
     STATE.replace(State::Requested { output: output.clone(), request_numbers: request.request_number..=last_number });
-    Some(request)
+    Some(Outcome::Pending {
+        request: PendingRequest::InsertChecks(request),
+        valid_output_bytes: output::get_valid_byte_count(),
+        on_failure: FailureAction::ReturnToBackend,
+    })
 }
 
 /// Must run before each batch. Its arrival shows that the last one's checks have passed.

@@ -20,11 +20,10 @@ use crate::ddl;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
 use crate::transaction::speculation::RAISE_ROUTINE;
+use crate::transaction::state::BATCH;
 
 static EXIT_ON_ERROR: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static ARE_ERRORS_FATAL: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// See `Completion::was_canceled_before_start`.
-static WAS_CANCELED_BEFORE_START: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 /// Must run before the first `with_fatal_errors`.
 pub unsafe fn install_hooks() {
@@ -56,7 +55,9 @@ pub unsafe fn observe_error(body: &[u8]) {
         return;
     }
     match find_field(body, b'C') {
-        b"57014" => WAS_CANCELED_BEFORE_START.set(interrupts::is_timeout_shortened() || ddl::is_catalog_unconfirmed()),
+        b"57014" => {
+            BATCH.was_canceled_before_start.set(interrupts::is_timeout_shortened() || ddl::is_catalog_unconfirmed())
+        }
         sqlstate if is_session_ending_error(sqlstate) => {
             let fields = body.split(|&byte| byte == 0).map(|field| match field {
                 [b'S', ..] => b"SFATAL",
@@ -77,18 +78,7 @@ unsafe fn is_session_ending_error(sqlstate: &[u8]) -> bool {
 /// Must run before each ReadyForQuery of a backend that reads its socket. The gateway checks the input that it has not forwarded.
 #[inline]
 pub unsafe fn check_no_later_batch() {
-    if WAS_CANCELED_BEFORE_START.get() && protocol::has_later_batch() {
+    if BATCH.was_canceled_before_start.get() && protocol::has_later_batch() {
         with_fatal_errors::<()>(|| Report::new("57014", CANCELED_PIPELINE_MESSAGE).raise());
     }
-}
-
-#[inline]
-pub fn was_canceled_before_start() -> bool {
-    WAS_CANCELED_BEFORE_START.get()
-}
-
-/// Returns whether a statement was canceled before its start since the last call.
-#[inline]
-pub fn take_cancellation_flag() -> bool {
-    WAS_CANCELED_BEFORE_START.take()
 }

@@ -12,6 +12,7 @@ use waterline_ipc::get_monotonic_ns;
 use crate::pg::error::Report;
 use crate::pg::local::BackendLocal;
 use crate::transaction;
+use crate::transaction::state::BATCH;
 
 /// In PostgreSQL's `TimeoutId`.
 pub const LOCK_TIMEOUT: c_int = 2;
@@ -37,15 +38,6 @@ static WAIT_DURATION_NS: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cel
 /// The start of a wait that is in progress.
 static WAIT_START_NS: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));
 static IS_TIMEOUT_SHORTENED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// The cancel request is for a statement that PostgreSQL has yet to read.
-static IS_CANCEL_RETAINED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-
-/// See `Dispatch::earlier_attempts_ms`. The batch's first statement takes it.
-static EARLIER_ATTEMPTS_MS: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
-
-pub fn set_earlier_attempts_ms(duration_ms: u32) {
-    EARLIER_ATTEMPTS_MS.set(duration_ms);
-}
 
 pub fn record_arrival(time_ns: u64) {
     WAIT_DURATION_NS.set(Some(get_monotonic_ns().saturating_sub(time_ns)));
@@ -100,7 +92,7 @@ pub fn clear_shortened_timeout() {
 
 /// Returns whether the client has sent a cancel request since the batch began, or since the last call.
 fn take_cancel_request() -> bool {
-    IS_CANCEL_RETAINED.set(false);
+    BATCH.is_cancel_retained.set(false);
     super::or_exit(transaction::with_connection(|connection| Ok(connection.take_cancel_request())))
 }
 
@@ -111,12 +103,12 @@ fn has_cancel_request() -> bool {
 /// Must run after each wait of a stream for the catalog lease. A request that ended the wait is for the stream's next statement, if
 /// the client has sent one, however many Flush messages precede that.
 pub fn retain_cancel_request(has_unread_input: impl FnOnce() -> bool) {
-    IS_CANCEL_RETAINED.set(has_cancel_request() && has_unread_input());
+    BATCH.is_cancel_retained.set(has_cancel_request() && has_unread_input());
 }
 
 /// Discards a request that arrived during an earlier statement of the stream, or while it had none.
 pub fn discard_earlier_cancel_request() {
-    if !IS_CANCEL_RETAINED.get() {
+    if !BATCH.is_cancel_retained.get() {
         take_cancel_request();
     }
 }
@@ -157,7 +149,7 @@ pub unsafe fn check_statement_start(utility_statement: *const pg_sys::Node) {
         // The statement may change the timeout.
         Some(NodeTag::T_VariableSetStmt) => WAIT_DURATION_NS.set(Some(0)),
         _ => {
-            let earlier_ms = i64::from(EARLIER_ATTEMPTS_MS.take());
+            let earlier_ms = i64::from(BATCH.earlier_attempts_ms.take());
             if earlier_ms > 0 && get_timeout_active(TRANSACTION_TIMEOUT) {
                 enable_timeout_at(
                     TRANSACTION_TIMEOUT,
@@ -196,7 +188,6 @@ pub unsafe fn with_statement_timeout<T>(wait: impl FnOnce() -> T) -> T {
 /// Must run after each batch. PostgreSQL would report a timeout that followed the batch's last check for interrupts to the
 /// client of the next one.
 pub unsafe fn clear_timeouts() {
-    IS_CANCEL_RETAINED.set(false);
     get_timeout_indicator(LOCK_TIMEOUT, true);
     get_timeout_indicator(STATEMENT_TIMEOUT, true);
     // The gateway times the session. This timer would end a backend that other sessions use.

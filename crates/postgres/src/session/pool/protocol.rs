@@ -15,6 +15,7 @@ use super::fatal_errors;
 use super::output::{ERROR_RESPONSE, NOTICE_RESPONSE};
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
+use crate::transaction::state::BATCH;
 
 pub const READY_FOR_QUERY: u8 = b'Z';
 /// The length of a Sync message.
@@ -186,7 +187,7 @@ unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *c
             crate::transaction::temporary_tables::update_disk_usage();
             super::interrupts::clear_shortened_timeout();
             fatal_errors::check_no_later_batch();
-            fatal_errors::take_cancellation_flag();
+            BATCH.was_canceled_before_start.set(false);
         }
         _ => {}
     }

@@ -5,11 +5,10 @@
 //! **Invariant.** A [`ReadPlan`] gives the statement's result for all arguments, under the session's role and settings, until the
 //! catalog changes. `certify_statement` builds every plan, after PostgreSQL has checked the statement's privileges.
 
-use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_int};
 use std::ptr::null_mut;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 use waterline_ipc::lexer::{self, Literal};
 use waterline_ipc::read_plan::{Operand, ReadPlan, ResultColumn, ValueType};
@@ -19,25 +18,17 @@ use super::{IS_PINNED, begin, block, output, plan_cache, unprepared};
 use crate::access::index::IndexLayout;
 use crate::access::relation;
 use crate::pg::codec::{KeyCodec, RowCodec};
-use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::transaction::catalog::{freshness, shared};
+use crate::transaction::state::BATCH;
 use crate::transaction::{block_locks, snapshot};
 
 /// The years 1900 to 2099. The gateway leaves the text of a `timestamptz` outside them to a backend.
 const ZONE_SECONDS: std::ops::Range<i64> = -2_208_988_800..4_102_444_800;
 
-/// The text of the batch's only statement, if the gateway has requested its plan.
-static REQUESTED_TEXT: BackendLocal<RefCell<Option<Bytes>>> = BackendLocal::new(RefCell::new(None));
-static PLAN: BackendLocal<RefCell<Option<Box<ReadPlan>>>> = BackendLocal::new(RefCell::new(None));
-
-pub fn begin_batch(requested_text: Option<Bytes>) {
-    REQUESTED_TEXT.replace(requested_text);
-}
-
 /// A notice, which the gateway would not repeat, splits the output.
 pub fn take_plan() -> Option<Box<ReadPlan>> {
-    PLAN.take().filter(|_| !output::is_split())
+    BATCH.read_plan.take().filter(|_| !output::is_split())
 }
 
 /// Must run after each start of an executor.
@@ -45,9 +36,10 @@ pub fn take_plan() -> Option<Box<ReadPlan>> {
 pub unsafe fn observe_query(query: &pg_sys::QueryDesc) {
     let is_client_statement =
         |portal: &pg_sys::PortalData| *portal.name == 0 && ffi::iter_pointers(portal.stmts).eq([query.plannedstmt]);
-    let text = REQUESTED_TEXT.borrow_mut().take_if(|_| pg_sys::ActivePortal.as_ref().is_some_and(is_client_statement));
+    let text =
+        BATCH.read_plan_text.borrow_mut().take_if(|_| pg_sys::ActivePortal.as_ref().is_some_and(is_client_statement));
     if let Some(text) = text {
-        PLAN.replace(ffi::with_temporary_context(|| certify_statement(query, &text)).map(Box::new));
+        BATCH.read_plan.replace(ffi::with_temporary_context(|| certify_statement(query, &text)).map(Box::new));
     }
 }
 

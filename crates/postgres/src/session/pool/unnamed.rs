@@ -1,6 +1,6 @@
 //! Keeps the parameter and result types of a session's unnamed statement, which the gateway restores by parsing it again.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::mem::offset_of;
 
@@ -10,16 +10,12 @@ use waterline_ipc::dispatch::MessagePosition;
 
 use super::statements::{self, Definition};
 use crate::pg::local::BackendLocal;
+use crate::transaction::state::BATCH;
 
 const EMPTY_PARSE_MESSAGE: &[u8] = b"P\0\0\0\x08\0\0\0\0";
 
 /// The head of PostgreSQL's private, circular list of saved plans. It appends each plan that it saves.
 static PLAN_LIST_HEAD: BackendLocal<Cell<*mut dlist_node>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));
-/// The Parse message in the dispatch's prefix, and its statement's definition.
-static RESTORED_STATEMENT: BackendLocal<RefCell<Option<(Bytes, Bytes)>>> = BackendLocal::new(RefCell::new(None));
-/// Of the batch's last Parse of the unnamed statement that succeeded.
-static PARSED_DEFINITION: BackendLocal<RefCell<Option<(MessagePosition, Bytes)>>> =
-    BackendLocal::new(RefCell::new(None));
 
 /// Must run before the first batch.
 pub unsafe fn find_plan_list() {
@@ -37,7 +33,7 @@ unsafe fn is_unnamed_plan(plan: &CachedPlanSource) -> bool {
 /// parses an empty statement instead, which takes no snapshot and succeeds in a failed block.
 pub fn prepare_prefix(prefix: Bytes, definition: Option<Bytes>) -> Bytes {
     let message = if definition.is_some() { Bytes::from_static(EMPTY_PARSE_MESSAGE) } else { prefix.clone() };
-    RESTORED_STATEMENT.replace(definition.map(|definition| (prefix, definition)));
+    BATCH.restored_statement.replace(definition.map(|definition| (prefix, definition)));
     message
 }
 
@@ -60,19 +56,15 @@ pub unsafe fn observe_parse(position: Option<MessagePosition>) {
     super::unprepared::complete_parse(plan);
     match position {
         None => {
-            if let Some((message, definition)) = RESTORED_STATEMENT.take() {
+            if let Some((message, definition)) = BATCH.restored_statement.take() {
                 restore_statement(plan, &message, &definition);
             }
         }
         Some(position) if is_unnamed_plan(plan) => {
-            PARSED_DEFINITION.replace(Some((position, Definition::describe_plan(plan).append_to(Vec::new()))));
+            BATCH.unnamed_definition.replace(Some((position, Definition::describe_plan(plan).append_to(Vec::new()))));
         }
         Some(_) => {}
     }
-}
-
-pub fn take_definition() -> Option<(MessagePosition, Bytes)> {
-    PARSED_DEFINITION.take()
 }
 
 /// Must run after each simple query. One that fails in a block leaves its portal, whose statements and text PostgreSQL has freed,

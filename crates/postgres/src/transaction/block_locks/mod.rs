@@ -28,6 +28,7 @@ pub use self::waits::{OpenBlock, iter_detached_blocks, list_conflicting_blocks, 
 use crate::pg::error::{OrRaise, Report};
 use crate::pg::local::BackendLocal;
 use crate::transaction::catalog::FIRST_USER_OID;
+use crate::transaction::state::TRANSACTION;
 use crate::transaction::{lock_releases, write_marks};
 
 /// The modes of DML, which are those of PostgreSQL's fast-path locks.
@@ -38,7 +39,6 @@ type KnownGrants = (u64, HashSet<TableLock>);
 
 static TABLE: OnceLock<BlockTable> = OnceLock::new();
 static ATTACHED_SLOT: BackendLocal<Cell<Option<BlockSlot>>> = BackendLocal::new(Cell::new(None));
-static IS_RETAINED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static KNOWN_GRANTS: BackendLocal<RefCell<Option<KnownGrants>>> = BackendLocal::new(RefCell::new(None));
 
 /// Runs in the postmaster, whose mappings every backend inherits.
@@ -65,12 +65,12 @@ pub fn get_table() -> &'static BlockTable {
 /// Keeps the current transaction on this backend until it ends. Must precede any request for a lock that conflicts with DML,
 /// and the batch must be unable to run again.
 pub fn retain_block() {
-    IS_RETAINED.set(true);
+    TRANSACTION.is_block_retained.set(true);
     ATTACHED_SLOT.get().inspect(|slot| slot.mark_retained());
 }
 
 pub fn is_block_retained() -> bool {
-    IS_RETAINED.get()
+    TRANSACTION.is_block_retained.get()
 }
 
 unsafe fn try_attach(slot: BlockSlot<'static>, session_number: i32) -> bool {
@@ -189,7 +189,6 @@ pub unsafe fn try_grant_read_lock(relation_oid: u32) -> bool {
 
 /// Must run before PostgreSQL releases the locks of a transaction.
 pub fn end_transaction(does_block_continue: bool) {
-    IS_RETAINED.set(false);
     let Some(slot) = ATTACHED_SLOT.take() else { return };
     if !does_block_continue {
         slot.end_block();

@@ -8,7 +8,6 @@
 //!   other nodes.
 //! - Each confirmation renews the node's session with the log, so a node with a lease can lock and commit.
 
-use std::cell::Cell;
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -20,21 +19,17 @@ use super::progress::{self, is_blocking_applier};
 use crate::ddl::apply::launcher::{describe_process, wait_for_latch};
 use crate::ddl::peers::nodes;
 use crate::pg::error::Report;
-use crate::pg::local::BackendLocal;
 use crate::session::pool::interrupts::is_statement_interrupted;
 use crate::transaction::block_locks;
 use crate::transaction::catalog::shared::{get_progress_variable, get_state, get_transaction_starts};
 use crate::transaction::catalog::store::{self, try_run_separately};
+use crate::transaction::state::TRANSACTION;
 
 pub const LEASE_DURATION: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL_MS: i64 = 20;
 /// A node that cannot reach storage must still run ROLLBACK.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The position at the start of the block that the current transaction continues.
-static RESUMED_CATALOG_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
-static HAS_IMPORTED_SNAPSHOT: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 /// All zeros is the initial state.
 pub struct CatalogLeaseState {
@@ -173,20 +168,10 @@ impl CatalogLeaseState {
     }
 }
 
-pub fn set_resumed_catalog_lsn(lsn: Option<Lsn>) {
-    RESUMED_CATALOG_LSN.set(lsn);
-}
-
-/// A transaction that has imported a snapshot relies on the table locks of the exporter, which end when the node misses a
-/// change. It may never commit, as in a parallel pg_dump, so its statements fail from then on.
-pub fn set_has_imported_snapshot(has_imported_snapshot: bool) {
-    HAS_IMPORTED_SNAPSHOT.set(has_imported_snapshot);
-}
-
 /// Returns the position that was confirmed when the current transaction began.
 #[inline]
 pub fn get_transaction_catalog_lsn() -> Lsn {
-    if let Some(lsn) = RESUMED_CATALOG_LSN.get() {
+    if let Some(lsn) = TRANSACTION.resumed_catalog_lsn.get() {
         return lsn;
     }
     let newest_lsn = get_state().freshness.get_confirmed_lsn();
@@ -255,7 +240,7 @@ pub unsafe fn check_statement_catalog() {
         Report::new("40001", format!("the statement began before this node had the schema change at LSN {missed_lsn}"))
             .raise();
     }
-    if HAS_IMPORTED_SNAPSHOT.get()
+    if TRANSACTION.has_imported_snapshot.get()
         && let Some(missed_lsn) = find_missed_change()
     {
         let message = format!(

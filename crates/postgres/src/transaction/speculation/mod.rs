@@ -11,13 +11,13 @@
 mod sequences;
 mod side_effects;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ffi::{CStr, c_char};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CmdType, NodeTag};
 use waterline_ipc::block_on;
-use waterline_ipc::dispatch::{Attempt, Outcome, SequenceValueList};
+use waterline_ipc::dispatch::{Attempt, FailureAction, Outcome, PendingRequest, SequenceValueList};
 use waterline_transaction::request::{CommitRequest, Request};
 
 pub use self::sequences::{
@@ -30,6 +30,7 @@ use crate::pg::local::BackendLocal;
 use crate::pg::{ffi, settings};
 use crate::session::pool::{self, output};
 use crate::transaction::catalog::{FIRST_USER_OID, progress};
+use crate::transaction::state::BATCH;
 use crate::transaction::waits::queue_waits;
 use crate::transaction::{self, snapshot};
 
@@ -40,28 +41,22 @@ const LOCK_NOT_AVAILABLE: &[u8] = b"55P03";
 /// The C function that reports the errors of PL/pgSQL's RAISE.
 pub const RAISE_ROUTINE: &[u8] = b"exec_stmt_raise";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Mode {
-    /// The batch will not run again.
-    Direct,
+/// What is known of the batch's outcome. The mode of a speculation is only in the storage transaction.
+pub(super) enum AttemptState {
     /// The batch has had no effect, and has not used storage.
     Repeatable(Attempt),
-    /// As `Direct` once the storage transaction has validated itself.
+    /// The batch has begun a speculation. It is final once the storage transaction has validated itself.
     Speculative,
-    /// The batch must run again. It can no longer use storage, commit or send output.
-    Discarded { next_attempt: Attempt },
-    /// PostgreSQL is committing or has committed, and `DEFERRED_REQUEST` is for the gateway.
-    Deferred { is_speculative: bool },
+    /// What the batch reports if it ends now. After `Discarded` it can no longer use storage, commit or send output. With a pending
+    /// commit, PostgreSQL is committing or has committed.
+    Decided(Outcome),
 }
 
-static MODE: BackendLocal<Cell<Mode>> = BackendLocal::new(Cell::new(Mode::Direct));
-static IS_IN_BLOCK: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// See `Dispatch::has_early_position`.
-static HAS_EARLY_POSITION: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// Of a block that has detached during its speculation.
-static VALIDATION_REQUEST: BackendLocal<RefCell<Option<Box<Request>>>> = BackendLocal::new(RefCell::new(None));
-static HAS_SPECULATED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-static DEFERRED_REQUEST: BackendLocal<RefCell<Option<Box<CommitRequest>>>> = BackendLocal::new(RefCell::new(None));
+impl AttemptState {
+    /// The batch will not run again.
+    pub(super) const FINAL: Self = Self::Decided(Outcome::Final);
+}
+
 static NEXT_LOG_HOOK: BackendLocal<Cell<pg_sys::emit_log_hook_type>> = BackendLocal::new(Cell::new(None));
 
 pub unsafe fn install_hooks() {
@@ -70,18 +65,14 @@ pub unsafe fn install_hooks() {
 }
 
 #[inline]
-fn get_mode() -> Mode {
-    if MODE.get() == Mode::Speculative
-        && transaction::with_active(|transaction| transaction.is_speculating()) == Some(false)
-    {
-        MODE.set(Mode::Direct);
-    }
-    MODE.get()
+fn set_outcome(outcome: Outcome) {
+    BATCH.attempt.replace(AttemptState::Decided(outcome));
 }
 
 #[inline]
 pub fn is_speculating() -> bool {
-    get_mode() == Mode::Speculative
+    matches!(*BATCH.attempt.borrow(), AttemptState::Speculative)
+        && transaction::with_active(|transaction| transaction.is_speculating()) != Some(false)
 }
 
 #[inline]
@@ -89,59 +80,60 @@ pub fn is_reading_cache() -> bool {
     transaction::with_active(|transaction| transaction.is_reading_cache()) == Some(true)
 }
 
-pub fn has_speculated() -> bool {
-    HAS_SPECULATED.get()
-}
-
+#[inline]
 pub fn is_discarded() -> bool {
-    matches!(MODE.get(), Mode::Discarded { .. })
+    matches!(*BATCH.attempt.borrow(), AttemptState::Decided(Outcome::Discarded { .. }))
 }
 
 /// Returns whether the batch must run again, in a block that began before it.
 pub fn is_discarded_in_block() -> bool {
-    IS_IN_BLOCK.get() && is_discarded()
+    BATCH.began_in_block.get() && is_discarded()
 }
 
-/// Must run before each batch.
-pub fn set_in_block(is_in_block: bool, has_early_position: bool) {
-    HAS_EARLY_POSITION.set(is_in_block && has_early_position);
-    IS_IN_BLOCK.set(is_in_block);
+/// Returns what follows a failure of the pending commit, if the batch has one.
+fn find_commit_failure_action() -> Option<FailureAction> {
+    match *BATCH.attempt.borrow() {
+        AttemptState::Decided(Outcome::Pending { request: PendingRequest::Commit(_), on_failure, .. }) => {
+            Some(on_failure)
+        }
+        _ => None,
+    }
+}
+
+pub fn has_deferred_commit() -> bool {
+    find_commit_failure_action().is_some()
+}
+
+/// Ends the speculation, if any. The batch's output is valid once the gateway has executed `request`.
+fn defer_request(request: Option<PendingRequest>, on_failure: FailureAction) {
+    debug_assert!(!is_discarded() && !has_deferred_commit(), "a deferred request must be the last of a valid attempt");
+    let valid_output_bytes = output::get_valid_byte_count();
+    set_outcome(request.map_or(Outcome::Final, |request| Outcome::Pending { request, valid_output_bytes, on_failure }));
 }
 
 /// Leaves the `request` that validates the speculation, if any, to the gateway. The batch must end.
 pub fn defer_validation(request: Option<Request>) {
-    MODE.set(Mode::Direct);
-    VALIDATION_REQUEST.replace(request.map(Box::new));
-}
-
-pub fn has_deferred_commit() -> bool {
-    matches!(MODE.get(), Mode::Deferred { .. })
+    let request = request.map(|request| PendingRequest::Validation {
+        request: Box::new(request),
+        min_position_time_ns: snapshot::get_min_request_time_ns(),
+    });
+    defer_request(request, FailureAction::RepeatBatch);
 }
 
 pub fn begin_batch(attempt: Attempt, unused_sequence_values: SequenceValueList) {
-    MODE.set(if attempt == Attempt::Final { Mode::Direct } else { Mode::Repeatable(attempt) });
-    HAS_SPECULATED.set(false);
+    debug_assert!(matches!(*BATCH.attempt.borrow(), AttemptState::Decided(Outcome::Final)), "the batch was not reset");
+    if attempt != Attempt::Final {
+        BATCH.attempt.replace(AttemptState::Repeatable(attempt));
+    }
     sequences::set_unused_values(unused_sequence_values);
 }
 
 pub fn end_batch() -> (Outcome, SequenceValueList) {
-    let outcome = match get_mode() {
-        Mode::Direct | Mode::Repeatable(_) => {
-            VALIDATION_REQUEST.take().map_or(Outcome::Final, |request| Outcome::Unvalidated {
-                request,
-                min_position_time_ns: snapshot::get_min_request_time_ns(),
-                valid_output_bytes: output::get_valid_byte_count(),
-            })
-        }
-        Mode::Speculative => unreachable!("a speculation ends with its transaction or its batch, or before BEGIN"),
-        Mode::Discarded { next_attempt } => Outcome::Discarded { next_attempt },
-        Mode::Deferred { is_speculative } => Outcome::Deferred {
-            request: DEFERRED_REQUEST.take().expect("a deferred commit has a request"),
-            valid_output_bytes: output::get_valid_byte_count(),
-            is_speculative,
-        },
+    assert!(!is_speculating(), "a speculation ends with its transaction or its batch, or before BEGIN");
+    let outcome = match BATCH.attempt.replace(AttemptState::FINAL) {
+        AttemptState::Repeatable(_) | AttemptState::Speculative => Outcome::Final,
+        AttemptState::Decided(outcome) => outcome,
     };
-    MODE.set(Mode::Direct);
     (outcome, sequences::take_values())
 }
 
@@ -170,7 +162,7 @@ unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
             let root = &*statement.planTree;
             let is_waiting =
                 |mark: *mut pg_sys::PlanRowMark| (*mark).waitPolicy == pg_sys::LockWaitPolicy::LockWaitBlock;
-            HAS_EARLY_POSITION.get()
+            BATCH.has_early_position.get()
                 && statement.subplans.is_null()
                 && match root.type_ {
                     NodeTag::T_LockRows => {
@@ -187,15 +179,16 @@ unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
 #[inline]
 pub unsafe fn begin_statement(statement: &pg_sys::PlannedStmt) {
     pool::interrupts::check_statement_start(statement.utilityStmt);
-    match MODE.get() {
-        Mode::Repeatable(attempt) => begin_speculation(statement, attempt),
+    let attempt = if let AttemptState::Repeatable(attempt) = *BATCH.attempt.borrow() { Some(attempt) } else { None };
+    match attempt {
+        Some(attempt) => begin_speculation(statement, attempt),
         _ if statement.commandType == CmdType::CMD_UTILITY && !is_worth_speculating(statement) => validate(),
         _ => {}
     }
 }
 
 unsafe fn begin_speculation(statement: &pg_sys::PlannedStmt, attempt: Attempt) {
-    MODE.set(Mode::Direct);
+    set_outcome(Outcome::Final);
     if !settings::is_speculation_enabled()
         || !is_worth_speculating(statement)
         || snapshot::uses_transaction_snapshot()
@@ -206,28 +199,32 @@ unsafe fn begin_speculation(statement: &pg_sys::PlannedStmt, attempt: Attempt) {
     }
     output::begin_speculative_output();
     snapshot::set_prefetched_position(None);
-    HAS_SPECULATED.set(true);
+    BATCH.has_speculated.set(true);
     let begin_reading_cache = |transaction: &mut transaction::StorageTransaction| {
-        Ok(if IS_IN_BLOCK.get() { transaction.begin_statement_speculation() } else { transaction.begin_speculation() })
+        Ok(if BATCH.began_in_block.get() {
+            transaction.begin_statement_speculation()
+        } else {
+            transaction.begin_speculation()
+        })
     };
     if attempt == Attempt::Locking {
         transaction::with(|transaction| block_on(transaction.speculate_without_cache()));
-        MODE.set(Mode::Speculative);
+        BATCH.attempt.replace(AttemptState::Speculative);
     } else if let Some((_, schema_lsn)) = transaction::with(begin_reading_cache) {
-        MODE.set(Mode::Speculative);
+        BATCH.attempt.replace(AttemptState::Speculative);
         progress::wait_for_schema(schema_lsn);
     }
 }
 
 /// Makes the speculating batch run again, without speculating.
 pub fn discard_attempt() {
-    MODE.set(Mode::Discarded { next_attempt: Attempt::Final });
+    set_outcome(Outcome::Discarded { next_attempt: Attempt::Final });
 }
 
 /// Raises an error that `WHEN OTHERS` does not catch if the batch must run again.
 #[inline]
 pub fn check_not_discarded() {
-    if let Mode::Discarded { .. } = MODE.get() {
+    if is_discarded() {
         Report::new("P0004", "the speculation has failed").raise();
     }
 }
@@ -236,28 +233,40 @@ pub fn check_not_discarded() {
 #[inline]
 pub fn validate() {
     queue_waits::end_replay();
-    match get_mode() {
-        Mode::Direct | Mode::Deferred { .. } => {}
-        Mode::Repeatable(_) => MODE.set(Mode::Direct),
-        Mode::Speculative => {
-            transaction::with(|transaction| block_on(transaction.validate_speculation()));
-            MODE.set(Mode::Direct);
-        }
-        Mode::Discarded { .. } => check_not_discarded(),
+    check_not_discarded();
+    if is_speculating() {
+        transaction::with(|transaction| block_on(transaction.validate_speculation()));
     }
+    mark_final();
 }
 
 /// Like `validate`, where no error can be raised. Returns whether it succeeded.
 pub fn try_validate() -> bool {
-    let is_valid = match get_mode() {
-        Mode::Direct | Mode::Repeatable(_) => true,
-        Mode::Speculative => {
-            transaction::with_active(|transaction| block_on(transaction.validate_speculation()).is_ok()) == Some(true)
-        }
-        Mode::Discarded { .. } | Mode::Deferred { .. } => return false,
-    };
-    MODE.set(if is_valid { Mode::Direct } else { Mode::Discarded { next_attempt: Attempt::Final } });
-    is_valid
+    if is_speculating()
+        && transaction::with_active(|transaction| block_on(transaction.validate_speculation()).is_ok()) != Some(true)
+    {
+        discard_attempt();
+    }
+    mark_final();
+    !is_discarded() && !has_deferred_commit()
+}
+
+/// Has no effect if the outcome is decided.
+#[inline]
+fn mark_final() {
+    debug_assert!(!is_speculating(), "only a validation makes a speculation final");
+    if !matches!(*BATCH.attempt.borrow(), AttemptState::Decided(_)) {
+        set_outcome(Outcome::Final);
+    }
+}
+
+/// Returns whether the batch will not run again, whatever it does next.
+fn is_final() -> bool {
+    !(matches!(*BATCH.attempt.borrow(), AttemptState::Repeatable(_)) || may_run_again() || has_deferred_commit())
+}
+
+fn may_run_again() -> bool {
+    is_speculating() || is_discarded()
 }
 
 /// These errors end a wait or the session, and say nothing about the rows that were read, unless RAISE chose `sqlstate`.
@@ -267,10 +276,7 @@ fn is_final_error(sqlstate: &[u8], routine: &[u8]) -> bool {
 
 /// Must run before an error is sent. Returns whether the output since `mark_valid_output` must be dropped.
 pub fn handle_error(sqlstate: &[u8], routine: &[u8], is_fatal: bool) -> bool {
-    if !is_fatal
-        && is_final_error(sqlstate, routine)
-        && matches!(get_mode(), Mode::Speculative | Mode::Discarded { .. })
-    {
+    if !is_fatal && is_final_error(sqlstate, routine) && may_run_again() {
         // An outdated read may have chosen the lock, and the statements before the one that failed must show their results.
         if sqlstate == LOCK_NOT_AVAILABLE {
             return !try_validate();
@@ -280,37 +286,35 @@ pub fn handle_error(sqlstate: &[u8], routine: &[u8], is_fatal: bool) -> bool {
             return false;
         }
     }
-    let mode = get_mode();
-    let is_unvalidated = !matches!(mode, Mode::Direct | Mode::Repeatable(_));
-    MODE.set(match mode {
-        _ if !is_unvalidated || is_fatal || is_final_error(sqlstate, routine) => Mode::Direct,
-        Mode::Deferred { is_speculative: false } => Mode::Direct,
+    let commit_failure_action = find_commit_failure_action();
+    let can_repeat = may_run_again() || commit_failure_action == Some(FailureAction::RepeatBatch);
+    set_outcome(match sqlstate {
+        _ if !can_repeat || is_fatal || is_final_error(sqlstate, routine) => Outcome::Final,
         // A conflict suggests a hot row, which a waiter that accepts no hand-over would stall for a whole commit.
-        _ if sqlstate == SERIALIZATION_FAILURE => Mode::Discarded { next_attempt: Attempt::Locking },
-        _ => Mode::Discarded { next_attempt: Attempt::Final },
+        SERIALIZATION_FAILURE => Outcome::Discarded { next_attempt: Attempt::Locking },
+        _ => Outcome::Discarded { next_attempt: Attempt::Final },
     });
-    is_unvalidated
+    can_repeat || commit_failure_action.is_some()
 }
 
 /// Leaves the request that ends the transaction, if any, to the gateway.
 pub fn defer_commit(take_request: impl FnOnce() -> Option<Box<CommitRequest>>) {
-    let is_speculative = is_speculating();
+    let on_failure = if is_speculating() { FailureAction::RepeatBatch } else { FailureAction::ReportError };
     let request = take_request();
-    if !is_speculative {
+    if on_failure == FailureAction::ReportError {
         output::mark_valid_output();
     }
-    MODE.set(if request.is_some() { Mode::Deferred { is_speculative } } else { Mode::Direct });
-    DEFERRED_REQUEST.replace(request);
+    defer_request(request.map(PendingRequest::Commit), on_failure);
 }
 
 /// Must run before the storage transaction rolls back.
 pub fn abort_transaction() {
-    MODE.set(match get_mode() {
-        // A procedure goes on after its ROLLBACK, with what it has read.
-        Mode::Speculative => Mode::Discarded { next_attempt: Attempt::Final },
-        mode @ Mode::Discarded { .. } => mode,
-        Mode::Direct | Mode::Repeatable(_) | Mode::Deferred { .. } => Mode::Direct,
-    });
+    // A procedure goes on after its ROLLBACK, with what it has read.
+    if is_speculating() {
+        discard_attempt();
+    } else if !is_discarded() {
+        set_outcome(Outcome::Final);
+    }
 }
 
 /// Keeps an error that the client will not see out of the server's log.
@@ -318,7 +322,7 @@ pub fn abort_transaction() {
 unsafe extern "C-unwind" fn filter_log_entry(entry: *mut pg_sys::ErrorData) {
     let get_text = |text: *const c_char| if text.is_null() { &[][..] } else { CStr::from_ptr(text).to_bytes() };
     if (*entry).elevel == pg_sys::PGERROR as i32
-        && matches!(get_mode(), Mode::Speculative | Mode::Discarded { .. })
+        && may_run_again()
         && !is_final_error(get_text(pg_sys::unpack_sql_state((*entry).sqlerrcode)), get_text((*entry).funcname))
     {
         (*entry).output_to_server = false;

@@ -10,7 +10,7 @@ use waterline_ipc::dispatch::{SequenceValueList, TakenSequenceValues};
 use waterline_transaction::sequence::{SequenceGrant, SequenceReturn};
 use waterline_types::{Lsn, SequenceId};
 
-use super::{Mode, get_mode};
+use super::is_final;
 use crate::pg::local::BackendLocal;
 use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::catalog::shared::get_state;
@@ -46,7 +46,7 @@ pub fn take_sequence_value(sequence: Oid, generate_value: impl FnOnce() -> i64) 
         prepare_side_effect(SideEffect::Unrepeatable);
     }
     let value = generate_value();
-    if get_mode() != Mode::Direct {
+    if !is_final() {
         VALUES.borrow_mut().push(RecordedValue { sequence, value, grant_lsn: None });
     }
     value
@@ -57,7 +57,7 @@ pub fn discard_sequence_values() {
 }
 
 pub fn record_sequence_grant(sequence: SequenceId, grant: &SequenceGrant) {
-    if get_mode() != Mode::Direct {
+    if !is_final() {
         let mut returns = RETURNS.borrow_mut();
         let previous = returns.extract_if(.., |each| each.sequence == sequence).next();
         let previous = previous.filter(|previous| Some(previous.last_grant) == grant.previous_id);

@@ -37,7 +37,6 @@ pub unsafe fn initialize() {
 
 pub fn end_transaction() {
     epochs::end_transaction();
-    queue_waits::set_position(None);
     table_waits::end_transaction();
 }
 

@@ -6,26 +6,24 @@
 //! **Invariant.** Only the snapshots from before the attempt's first lock, write, wait, unrepeatable effect, clock value or CACHE 1
 //! value get the position. Later ones must include the commits that precede that event. `begin_statement` enforces this.
 
-use std::cell::Cell;
-
 use waterline_ipc::get_monotonic_ns;
 use waterline_types::Lsn;
 
 use super::epochs::{self, Epoch};
-use crate::pg::local::BackendLocal;
+use crate::transaction::state::{BATCH, TRANSACTION};
 use crate::transaction::{self, speculation};
 
 /// An attempt that takes another branch may poll for a commit before its first lock.
 const MAX_REPLAY_NS: u64 = 10_000_000_000;
 
 #[derive(Clone, Copy)]
-struct Replay {
+pub struct Replay {
     lsn: Lsn,
     deadline_ns: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Phase {
+pub enum ReplayPhase {
     /// The next snapshot may get the position of a wait.
     Replayable,
     Ended,
@@ -33,33 +31,22 @@ enum Phase {
     LateSnapshot,
 }
 
-static PHASE: BackendLocal<Cell<Phase>> = BackendLocal::new(Cell::new(Phase::Ended));
-/// Set if the attempt follows a wait.
-static REPLAY: BackendLocal<Cell<Option<Replay>>> = BackendLocal::new(Cell::new(None));
-/// The last epoch of those statements that began in a speculation, with the position.
-static DEFERRED_POSITION: BackendLocal<Cell<Option<(Epoch, Lsn)>>> = BackendLocal::new(Cell::new(None));
-
 pub fn begin_batch(wait_lsn: Option<Lsn>) {
-    PHASE.set(Phase::Replayable);
-    set_position(wait_lsn);
-}
-
-/// Must run with `None` after each transaction.
-pub fn set_position(lsn: Option<Lsn>) {
-    REPLAY.set(lsn.map(|lsn| Replay { lsn, deadline_ns: get_monotonic_ns() + MAX_REPLAY_NS }));
-    DEFERRED_POSITION.set(None);
+    BATCH.replay_phase.set(ReplayPhase::Replayable);
+    TRANSACTION.replay.set(wait_lsn.map(|lsn| Replay { lsn, deadline_ns: get_monotonic_ns() + MAX_REPLAY_NS }));
+    TRANSACTION.deferred_position.set(None);
 }
 
 /// Must run at each wait, each unrepeatable effect, and each read of a clock or of a sequence's state.
 #[inline]
 pub fn end_replay() {
-    PHASE.set(PHASE.get().max(Phase::Ended));
+    BATCH.replay_phase.set(BATCH.replay_phase.get().max(ReplayPhase::Ended));
 }
 
 /// See `Completion::has_late_snapshot`.
 #[inline]
 pub fn has_late_snapshot() -> bool {
-    PHASE.get() == Phase::LateSnapshot
+    BATCH.replay_phase.get() == ReplayPhase::LateSnapshot
 }
 
 /// Must run before each statement that has a snapshot of its own.
@@ -70,14 +57,14 @@ pub fn begin_statement() {
             transaction.get_request_number() > 0 || transaction.has_data_changes() || transaction.has_deferred_locks()
         })
     };
-    if PHASE.get() != Phase::Replayable || has_locks() == Some(true) {
-        return PHASE.set(Phase::LateSnapshot);
+    if BATCH.replay_phase.get() != ReplayPhase::Replayable || has_locks() == Some(true) {
+        return BATCH.replay_phase.set(ReplayPhase::LateSnapshot);
     }
-    let Some(Replay { lsn, deadline_ns }) = REPLAY.get() else { return };
+    let Some(Replay { lsn, deadline_ns }) = TRANSACTION.replay.get() else { return };
     if get_monotonic_ns() > deadline_ns {
         end_replay();
     } else if speculation::is_speculating() {
-        DEFERRED_POSITION.set(Some((epochs::end_current_epoch(), lsn)));
+        TRANSACTION.deferred_position.set(Some((epochs::end_current_epoch(), lsn)));
     } else {
         epochs::assign_past_position(lsn);
     }
@@ -86,7 +73,7 @@ pub fn begin_statement() {
 /// Returns the position of the wait if `epoch` has deferred it, unless the batch can still run again.
 #[inline]
 pub fn find_deferred_position(epoch: Epoch) -> Option<Lsn> {
-    let (last_epoch, lsn) = DEFERRED_POSITION.get()?;
+    let (last_epoch, lsn) = TRANSACTION.deferred_position.get()?;
     (epoch <= last_epoch).then(|| {
         if speculation::is_speculating() {
             speculation::discard_attempt();
