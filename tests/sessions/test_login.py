@@ -220,7 +220,10 @@ def test_limits_count_sessions_and_silent_clients_time_out(start_cluster):
         ):
             admin.execute(f"CREATE USER {role} PASSWORD 'secret'")
         for name in ("first", "second"):
-            assert try_login(cluster, user="single", password="secret", database="small", application_name=name) is None
+            assert (
+                try_login(cluster, user="single", password="secret", database="small", options=f"-c app.{name}=1")
+                is None
+            )
             wait_until(lambda: admin.execute("SELECT FROM pg_stat_activity WHERE usename = 'single'").rowcount == 0)
         for user, database, expected_error in [
             ("single", "postgres", 'too many connections for role "single"'),

@@ -61,9 +61,9 @@ def test_transaction_timeout_after_the_last_check_for_interrupts_ends_no_backend
         """Returns false if the timeout came before the FETCH, and so ended its own session."""
         url = shared_cluster.get_postgres_url()
         with wire.WireClient(url) as client, wire.WireClient(url) as other_client:
-            application_name = uuid.uuid4().hex
-            client.log_in(application_name=application_name)
-            other_client.log_in(application_name=application_name)
+            options = f"-c app.pool={uuid.uuid4().hex}"
+            client.log_in(options=options)
+            other_client.log_in(options=options)
             if b"E" in dict(client.exchange_messages(query)):
                 return False
             start_count = count_backend_starts()

@@ -16,8 +16,8 @@ def list_unrelated_errors(cluster: Cluster, timeouts_ms: list[int]) -> list[str]
         for trial in range(TRIAL_COUNT):
             application.execute(f"BEGIN; INSERT INTO payments VALUES ({trial})")
             statement = f"ALTER TABLE orders ALTER amount SET DEFAULT {trial}"
-            # A new application_name gets a new backend, which has yet to connect to the other node.
-            with cluster.connect_postgres(0, application_name=f"migration_{trial}") as migration:
+            # A new startup parameter gets a new backend, which has yet to connect to the other node.
+            with cluster.connect_postgres(0, options=f"-c app.trial={trial}") as migration:
                 migration.execute("BEGIN; SAVEPOINT attempt")
                 with contextlib.suppress(psycopg.errors.QueryCanceled):
                     timeout_ms = timeouts_ms[trial % len(timeouts_ms)]
@@ -46,7 +46,7 @@ def count_conflicting_grants(cluster: Cluster, timeouts_ms: list[int]) -> int:
     for trial, timeout_ms in enumerate(3 * timeouts_ms):
         with contextlib.closing(cluster.connect_postgres(1)) as reader:
             reader.execute("BEGIN; SELECT FROM orders")
-            with contextlib.closing(cluster.connect_postgres(0, application_name=f"migration_{trial}")) as migration:
+            with contextlib.closing(cluster.connect_postgres(0, options=f"-c app.trial={trial}")) as migration:
                 migration.execute("BEGIN; SET LOCAL lock_timeout = 300; SAVEPOINT attempt")
                 with contextlib.suppress(psycopg.errors.QueryCanceled, psycopg.errors.LockNotAvailable):
                     migration.execute(f"SET LOCAL statement_timeout = {timeout_ms}; LOCK TABLE orders")

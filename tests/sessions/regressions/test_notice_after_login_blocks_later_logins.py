@@ -8,7 +8,7 @@ LOGIN_COUNT = 60
 
 def test_login_with_debug5(cluster: Cluster) -> None:
     for index in range(LOGIN_COUNT):
-        # A distinct application_name makes each login start a backend.
-        options = "-c client_min_messages=debug5"
-        with cluster.connect_postgres(options=options, application_name=f"client_{index}") as connection:
+        # A distinct startup parameter makes each login start a backend.
+        options = f"-c client_min_messages=debug5 -c app.client={index}"
+        with cluster.connect_postgres(options=options) as connection:
             assert connection.execute("SELECT 1").fetchall() == [(1,)]

@@ -15,6 +15,7 @@ pub const TLS_REQUEST_CODE: u32 = 1234 << 16 | 5679;
 pub const GSS_REQUEST_CODE: u32 = 1234 << 16 | 5680;
 /// Compute nodes connect to each other as this role, which cannot be altered.
 pub const PEER_ROLE: &[u8] = b"pg_waterline_peer";
+pub const APPLICATION_NAME: &str = "application_name";
 /// PostgreSQL truncates longer names.
 const MAX_NAME_BYTES: usize = 63;
 
@@ -40,6 +41,22 @@ impl Startup {
     /// Returns whether the CONNECTION LIMIT of the role and the database counts and refuses this session.
     pub fn has_connection_limit(&self) -> bool {
         !self.is_peer() && !self.is_replication
+    }
+
+    /// Returns `application_name`, unless PostgreSQL would truncate it or escape some of its bytes.
+    pub fn get_plain_application_name(&self) -> Option<&Bytes> {
+        let is_plain =
+            |name: &&Bytes| name.len() <= MAX_NAME_BYTES && name.iter().all(|byte| (b' '..=b'~').contains(byte));
+        self.get_parameter(APPLICATION_NAME).filter(is_plain)
+    }
+
+    /// Returns a value that is equal for the logins which may share backends. `application_name` follows each session instead.
+    pub fn build_pool_key(&self) -> Self {
+        let mut key = self.clone();
+        if self.get_plain_application_name().is_some() {
+            key.parameters.iter_mut().filter(|(name, _)| name == APPLICATION_NAME).for_each(|(_, value)| value.clear());
+        }
+        key
     }
 
     pub fn get_parameter(&self, name: &str) -> Option<&Bytes> {

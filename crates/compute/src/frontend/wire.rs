@@ -260,3 +260,17 @@ pub fn get_error_field(mut body: &[u8], field_type: u8) -> Option<&[u8]> {
         body = rest;
     }
 }
+
+/// Returns `messages` with another `value` in the ParameterStatus of `name`.
+pub fn replace_parameter(messages: &[u8], name: &str, value: &[u8]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(messages.len() + value.len());
+    for message in iter_messages(messages) {
+        match split_string(message.body) {
+            Some((own_name, _)) if message.tag == b'S' && own_name == name.as_bytes() => {
+                put_message(&mut output, b'S', |body| [own_name, value].iter().for_each(|text| put_string(body, text)));
+            }
+            _ => output.extend(message.bytes),
+        }
+    }
+    output
+}

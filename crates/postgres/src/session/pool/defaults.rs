@@ -26,6 +26,12 @@ struct LoginState {
 
 /// What the defaults have replaced, unless that was a parameter's built-in value.
 static SERVER_ASSIGNMENTS: BackendLocal<RefCell<Vec<Assignment>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// The last value of `set_application_name`.
+static APPLICATION_NAME: BackendLocal<RefCell<Option<Bytes>>> = BackendLocal::new(RefCell::new(None));
+
+unsafe extern "C" {
+    fn waterline_has_startup_application_name() -> bool;
+}
 
 unsafe fn list_assignments(sources: std::ops::RangeInclusive<GucSource::Type>) -> Vec<Assignment> {
     let mut assignments = Vec::new();
@@ -50,8 +56,10 @@ pub unsafe fn record_server_assignments() {
 }
 
 pub unsafe fn encode_defaults() -> Bytes {
+    let mut assignments = list_assignments(GucSource::PGC_S_GLOBAL..=GucSource::PGC_S_CLIENT);
+    assignments.retain(|(name, ..)| name != "application_name" || !waterline_has_startup_application_name());
     let state = LoginState {
-        assignments: list_assignments(GucSource::PGC_S_GLOBAL..=GucSource::PGC_S_CLIENT),
+        assignments,
         role: settings::capture_role(),
         is_session_superuser: pg_sys::GetSessionUserIsSuperuser(),
     };
@@ -82,4 +90,15 @@ pub unsafe fn replace_defaults(encoded: &[u8]) {
     settings::with_optional_transaction(true, || pg_sys::process_session_preload_libraries());
     settings::record_login_libraries();
     pg_sys::ReportChangedGUCOptions();
+}
+
+/// Makes `name` the default, as if the startup packet had it. Must run outside a transaction. Its output is not for the client.
+pub unsafe fn set_application_name(name: Bytes) {
+    if APPLICATION_NAME.borrow().as_ref() != Some(&name) {
+        // The dispatch's buffer would otherwise outlive its batch.
+        APPLICATION_NAME.replace(Some(Bytes::copy_from_slice(&name)));
+        let value = SettingValue { text: name, unchecked_role: None };
+        set_parameter(b"application_name", Some(&value), GucSource::PGC_S_CLIENT);
+        pg_sys::ReportChangedGUCOptions();
+    }
 }

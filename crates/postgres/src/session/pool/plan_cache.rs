@@ -15,6 +15,7 @@ use pgrx::{pg_guard, pg_sys};
 
 pub use super::literal_inputs::record_unstable_input;
 use super::plan_settings::{self, PlanSettings};
+use super::unprepared::Analysis;
 use super::{function_cache, literal_inputs, unprepared};
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
@@ -171,7 +172,7 @@ unsafe extern "C-unwind" fn observe_analysis(
     query: *mut pg_sys::Query,
     jumble_state: *mut pg_sys::JumbleState,
 ) {
-    unprepared::resolve_stub((*state).p_sourcetext, query, || {
+    unprepared::resolve_stub(Analysis { state, query, jumble_state }, |Analysis { state, query, jumble_state }| {
         super::check_changed_settings();
         super::prepare_analyzed_query(&*query);
         if literal_inputs::has_unstable_literal(query) {

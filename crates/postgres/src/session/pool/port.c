@@ -22,6 +22,13 @@ waterline_count_port_input(void)
 	return MyProcPort->raw_buf_remaining + pq_buffer_remaining_data();
 }
 
+/* Not true for an assignment in `options`. */
+bool
+waterline_has_startup_application_name(void)
+{
+	return MyProcPort->application_name != NULL;
+}
+
 int
 waterline_get_port_socket(void)
 {

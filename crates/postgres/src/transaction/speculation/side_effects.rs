@@ -150,11 +150,7 @@ pub unsafe fn is_stateless_function(function_oid: Oid) -> bool {
     get_function_class(function_oid) == FunctionClass::Stateless
 }
 
-fn prepare_effects(function_oid: Oid, class: FunctionClass) {
-    // A SET clause can put a foldable function into a later class.
-    if class >= FunctionClass::Foldable && function_oid.to_u32() >= pg_sys::FirstNormalObjectId {
-        pool::plan_cache::mark_private();
-    }
+fn prepare_effects(class: FunctionClass) {
     if class >= FunctionClass::Unrepeatable {
         prepare_side_effect(SideEffect::Unrepeatable);
     }
@@ -182,7 +178,7 @@ pub unsafe fn check_result_relations(state: *mut pg_sys::EState) {
 /// Must run before the call of a function that is not built in.
 pub unsafe fn prepare_call(function_oid: Oid) {
     let class = get_function_class(function_oid);
-    prepare_effects(function_oid, class);
+    prepare_effects(class);
     if class == FunctionClass::NeedsBackend {
         crate::transaction::snapshot::disable_position_reuse();
     }
@@ -232,7 +228,11 @@ unsafe extern "C-unwind" fn observe_access(
         if class != FunctionClass::Stateless {
             executor::forbid_reuse();
         }
-        prepare_effects(object, class);
+        // A SET clause can put a foldable function into a later class.
+        if class >= FunctionClass::Foldable && object.to_u32() >= pg_sys::FirstNormalObjectId {
+            pool::constant_folding::observe_prepared_call();
+        }
+        prepare_effects(class);
         if class >= FunctionClass::Unrepeatable {
             prepare_side_effect(SideEffect::Ordered);
         }

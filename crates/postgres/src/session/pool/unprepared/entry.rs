@@ -9,6 +9,7 @@ use pgrx::pg_sys::{self, CachedPlan, CachedPlanSource, NodeTag, Oid, Query};
 use super::folding::{self, Folding};
 use super::lexer::Literal;
 use super::literals::LiteralParameters;
+use super::query_id::{self, QueryIdentity};
 use super::trees::{is_shallow, list_plan_nodes, visit_nodes};
 use super::{planner_effects, selectivity};
 use crate::access::relation;
@@ -34,6 +35,8 @@ pub struct Entry {
     pub locks: Vec<TableLock>,
     /// Otherwise `locks` is empty, and the entry must not be cached.
     pub is_shallow: bool,
+    /// `None` unless query ids are computed.
+    pub identity: Option<QueryIdentity>,
     generic_plan: OnceCell<Option<GenericPlan>>,
 }
 
@@ -82,6 +85,8 @@ impl Entry {
     /// `query` is the analysis of the simple query `text`, and stays unchanged.
     pub unsafe fn from_query(query: *mut Query, text: &CStr, literals: &[Literal]) -> Self {
         let source = pg_sys::CreateCachedPlanForQuery(query, text.as_ptr(), pg_sys::CreateCommandTag(query.cast()));
+        // Other literals give the text another length, and this stands for all of it.
+        ((*(*source).analyzed_parse_tree).stmt_location, (*(*source).analyzed_parse_tree).stmt_len) = (0, 0);
         let switch = ffi::ContextSwitch::new((*source).context);
         let literals = LiteralParameters::extract(&mut *(*source).analyzed_parse_tree, text.to_bytes(), literals);
         drop(switch);
@@ -114,7 +119,7 @@ impl Entry {
             true,
         );
         pg_sys::SaveCachedPlan(source);
-        Self { source, literals, locks, is_shallow, generic_plan: OnceCell::new() }
+        Self { source, literals, locks, is_shallow, identity: query_id::take_identity(), generic_plan: OnceCell::new() }
     }
 
     /// Returns the rewritten query, unless the statement is a utility or a rule has changed it to anything but one of its kind.

@@ -14,6 +14,7 @@ mod folding;
 mod literals;
 mod messages;
 mod planner_effects;
+mod query_id;
 mod selectivity;
 mod store;
 mod trees;
@@ -33,7 +34,9 @@ use waterline_ipc::lexer;
 use self::entry::Entry;
 pub use self::messages::STUB_PREFIX;
 use self::messages::{Form, Statement};
+pub use self::query_id::Analysis;
 pub use self::trees::{is_shallow, visit_nodes};
+use super::constant_folding::PlannerScope;
 use crate::access::relation;
 use crate::pg::ffi::call_guarded;
 use crate::pg::local::BackendLocal;
@@ -81,8 +84,13 @@ pub unsafe fn install_hooks() {
     NEXT_START_HOOK.set((&raw mut pg_sys::ExecutorStart_hook).replace(Some(start_substitute)));
 }
 
-/// Returns false if a setting or a library that was loaded later could observe a stub, or the absence of a statement.
+/// Returns false if a setting or a library could observe the absence of a statement.
 pub unsafe fn are_statements_unobserved() -> bool {
+    are_stubs_unobserved() && compute_query_id != COMPUTE_QUERY_ID_ON && !query_id_enabled
+}
+
+/// Returns false if a setting or a library that was loaded later could observe a stub.
+unsafe fn are_stubs_unobserved() -> bool {
     let hooks = [
         pg_sys::post_parse_analyze_hook.map_or(0, |hook| hook as usize),
         pg_sys::planner_hook.map_or(0, |hook| hook as usize),
@@ -92,14 +100,10 @@ pub unsafe fn are_statements_unobserved() -> bool {
     INITIAL_HOOKS.get() == Some(hooks)
         && settings::get_configured_read_lsn().is_none()
         && !(pg_sys::Debug_print_parse || pg_sys::Debug_print_rewritten || pg_sys::Debug_print_plan)
-        && compute_query_id != COMPUTE_QUERY_ID_ON
-        && !query_id_enabled
 }
 
 unsafe fn are_stubs_allowed() -> bool {
-    are_statements_unobserved()
-        && settings::get_statement_cache_bytes() > 0
-        && !pg_sys::IsAbortedTransactionBlockState()
+    are_stubs_unobserved() && settings::get_statement_cache_bytes() > 0 && !pg_sys::IsAbortedTransactionBlockState()
 }
 
 /// Must run before each batch. Returns the input for PostgreSQL.
@@ -135,19 +139,30 @@ pub fn forbid_caching() {
     IS_ANALYSIS_REPEATABLE.set(false);
 }
 
-/// Must run after each parse analysis. Calls `run_other_hooks`, and then replaces `query` if it is a stub.
+/// Must run after each parse analysis. Calls `run_other_hooks`, and then replaces its query if that is a stub.
 #[inline]
-pub unsafe fn resolve_stub(text: *const c_char, query: *mut Query, run_other_hooks: impl FnOnce()) {
-    let is_stub = !text.is_null()
-        && text == pg_sys::debug_query_string
-        && libc::strncmp(text, STUB_PREFIX.as_ptr().cast(), STUB_PREFIX.len()) == 0;
+pub unsafe fn resolve_stub(analysis: Analysis, run_other_hooks: impl Fn(Analysis)) {
+    let text = (*analysis.state).p_sourcetext;
+    let is_client_text = !text.is_null() && text == pg_sys::debug_query_string;
+    let is_stub = is_client_text && libc::strncmp(text, STUB_PREFIX.as_ptr().cast(), STUB_PREFIX.len()) == 0;
     let statement = STATEMENTS.borrow_mut().pop_front_if(|next| is_stub && next.text.len() == libc::strlen(text));
-    let Some(statement) = statement else { return run_other_hooks() };
+    let Some(statement) = statement else {
+        if is_client_text {
+            query_id::record_identity(analysis);
+        }
+        return run_other_hooks(analysis);
+    };
     text.cast_mut().copy_from_nonoverlapping(statement.text.as_ptr().cast(), statement.text.len());
     pg_sys::pgstat_report_activity(pg_sys::BackendState::STATE_RUNNING, text);
     set_substitute(None);
-    run_other_hooks();
-    set_substitute(find_substitute(&statement).or_else(|| analyze_text(&statement, CStr::from_ptr(text), query)));
+    run_other_hooks(analysis);
+    let substitute = find_substitute(&statement);
+    if let Some(Substitute { entry, .. }) = &substitute
+        && let Some(identity) = &entry.identity
+    {
+        identity.report_analysis(analysis, (*entry.source).query_string, run_other_hooks);
+    }
+    set_substitute(substitute.or_else(|| analyze_text(&statement, CStr::from_ptr(text), analysis.query)));
 }
 
 unsafe fn find_substitute(statement: &Statement) -> Option<Substitute> {
@@ -236,7 +251,10 @@ unsafe extern "C-unwind" fn plan_substitute(
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
     let next_hook = NEXT_PLANNER_HOOK.get().expect("the extension has a planner hook");
-    let Some(substitute) = take_due_substitute() else {
+    let substitute = take_due_substitute();
+    // PostgreSQL passes parameters only for a custom plan.
+    let _scope = PlannerScope::enter(substitute.is_some() || !parameters.is_null());
+    let Some(substitute) = substitute else {
         return super::literal_inputs::observe_planning(|| call_guarded!(next_hook(query, text, options, parameters)));
     };
     if !substitute.is_generic {
