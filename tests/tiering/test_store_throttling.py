@@ -25,7 +25,11 @@ def test_no_fold_or_compaction_restarts(start_cluster) -> None:
     cluster.set_object_store_faults(
         {
             "rate_limit": {"reads_per_second": 30, "writes_per_second": 10},
-            "rules": [{"action": "request_timeout", "methods": ["PUT", "POST"], "probability": 0.3}],
+            "rules": [
+                {"action": "request_timeout", "methods": ["PUT", "POST"], "probability": 0.3},
+                # On a busy machine a role may stay below the rate limit.
+                {"action": "slow_down", "methods": ["GET"], "probability": 0.2},
+            ],
         }
     )
     cluster.tier()
