@@ -28,7 +28,17 @@ FILTERED_QUERIES = [
     """SELECT sum(share) FROM regions AS r
        JOIN (SELECT region, 100 / (count(*) / 10000) AS share FROM orders GROUP BY region) AS t
        ON t.region = r.id WHERE r.name = 'region 0'""",
+    "SELECT sum(amount) FROM orders WHERE region IN (SELECT id FROM regions WHERE name < 'region 2')",
+    "SELECT id FROM regions AS r WHERE EXISTS (SELECT FROM lines WHERE quantity = r.id AND id > r.id) ORDER BY 1",
+    "SELECT id FROM regions AS r WHERE NOT EXISTS (SELECT FROM lines WHERE quantity = r.id AND id > r.id)",
+    """SELECT count(*) FROM regions AS r
+       JOIN (SELECT id FROM orders AS o WHERE NOT EXISTS (SELECT FROM lines WHERE id = o.id)) AS t
+       ON t.id = r.id::bigint
+       WHERE r.name > 'region 1'""",
 ]
+CHANNELS = """WITH totals AS (SELECT 'orders' AS source, region AS id, sum(amount / 3) AS total FROM orders GROUP BY 2
+                              UNION ALL SELECT 'lines', quantity, sum(quantity) FROM lines GROUP BY 2
+                              UNION ALL SELECT 'count', 1, count(*) FROM regions)"""
 REPORT = """SELECT date_trunc('month', placed_at), region, count(*), sum(amount), min(amount), max(note)
             FROM orders WHERE region IS DISTINCT FROM 3 GROUP BY 1, 2 ORDER BY 1, 2"""
 CACHED_QUERIES = [
@@ -100,6 +110,14 @@ def test_join_filters_keep_every_match(cluster: Cluster) -> None:
     for sql in FILTERED_QUERIES:
         wait_for_plan(cluster, sql, "join_filter=")
     check_queries(cluster, FILTERED_QUERIES)
+
+
+def test_query_reads_only_the_selected_branches(cluster: Cluster) -> None:
+    sql = f"""{CHANNELS} SELECT id, a.total, b.total FROM totals AS a LEFT JOIN totals AS b USING (id)
+              WHERE a.source = 'orders' AND (b.source = 'count' OR b.id IS NULL) ORDER BY 1"""
+    selected_sql = f"{CHANNELS} SELECT id, total FROM totals WHERE source = 'count'"
+    assert "table=lines" not in str(cluster.query(f"EXPLAIN {selected_sql}", "query-server"))
+    check_queries(cluster, [sql, selected_sql, f"{CHANNELS} SELECT count(*) FROM totals WHERE source = 'missing'"])
 
 
 def test_cached_aggregates_are_exact_at_every_position(cluster: Cluster) -> None:

@@ -70,14 +70,15 @@ def test_generated_statements_have_equal_results(cluster: Cluster, is_full_size:
 @pytest.mark.parametrize(
     ("sql", "reason"),
     [
-        ("SELECT sum(amount::float8) FROM sales", "the function sum(double precision)"),
+        ("SELECT corr(amount, id) FROM sales", "the function corr(double precision,double precision)"),
         ("SELECT count(*) FROM sales WHERE random() < 2", "volatile"),
         ("SELECT count(*) FROM (SELECT FROM sales FOR SHARE)", "locks or changes rows"),
         ("WITH deleted AS (DELETE FROM sales WHERE id = 1) SELECT count(*) FROM sales", "locks or changes rows"),
         ('SELECT max(owner COLLATE "unicode") FROM sales', "collation"),
         pytest.param(f"SELECT sum(id{' + id' * 1000}) FROM sales", "200 levels", id="deep expression"),
         ("SELECT count(*) FROM sales, pg_am", "not stored"),
-        ("SELECT count(DISTINCT sold_at::text) FROM sales", "the cast from timestamp with time zone"),
+        ("SELECT count(DISTINCT owner::date) FROM sales WHERE id = 0", "the cast from text to date"),
+        ("SELECT string_agg(owner, ',') FROM sales", "string_agg without ORDER BY"),
     ],
 )
 def test_explain_names_the_reason(connection: Connection, sql: str, reason: str) -> None:
@@ -89,6 +90,22 @@ def test_postgres_computes_constants_and_outputs(cluster: Cluster, connection: C
              WHERE sold_at < now() AND owner = reverse('rehto') GROUP BY owner"""
     assert fetch_offloaded(cluster, connection, sql) == [("2,500.00", {"other": 50})]
     assert "Remote SQL: SELECT" in str(connection.execute(f"EXPLAIN {sql}").fetchall())
+
+
+def test_conversions_to_text_follow_the_output_styles(cluster: Cluster, connection: Connection) -> None:
+    sql = "SELECT string_agg(concat(id, '/', sold_at::date), ',' ORDER BY sold_at DESC) FROM sales WHERE id < 3"
+    assert fetch_offloaded(cluster, connection, sql) == [("2/2024-01-03,1/2024-01-02",)]
+    connection.execute("SET DateStyle = German")
+    assert connection.execute(sql).fetchall() == [("2/03.01.2024,1/02.01.2024",)]
+    assert "DateStyle" in str(explain_offload(connection, sql).reason)
+
+
+def test_json_and_regular_expressions(cluster: Cluster, connection: Connection) -> None:
+    connection.execute("ALTER TABLE sales ADD details jsonb")
+    connection.execute("UPDATE sales SET details = jsonb_build_object('owner', owner, 'tax', id / 10.0)")
+    sql = """SELECT details -> 'owner', sum((details ->> 'tax')::numeric) FROM sales
+             WHERE owner ~ '^an' AND details ? 'tax' GROUP BY 1"""
+    assert fetch_offloaded(cluster, connection, sql) == [("analyst", 255)]
 
 
 def test_errors_are_those_of_postgres(connection: Connection) -> None:
@@ -195,6 +212,18 @@ def test_cursors(cluster: Cluster, connection: Connection) -> None:
 def test_create_table_as(cluster: Cluster, connection: Connection) -> None:
     fetch_offloaded(cluster, connection, f"DROP TABLE IF EXISTS totals; CREATE TABLE totals AS {TOTAL}")
     assert cluster.query("TABLE totals") == INITIAL_TOTAL
+
+
+def test_large_new_relations_need_no_analyze(cluster: Cluster, connection: Connection) -> None:
+    connection.execute("""
+        CREATE TABLE pairs WITH (autovacuum_enabled = off) AS SELECT id FROM sales, generate_series(1, 1000);
+        CREATE MATERIALIZED VIEW pairs_view WITH (autovacuum_enabled = off) AS TABLE pairs WITH NO DATA;
+        REFRESH MATERIALIZED VIEW pairs_view; RESET waterline.offload_min_rows""")
+    for name in ("pairs", "pairs_view"):
+        sql = f"SELECT reltuples FROM pg_class WHERE relname = '{name}'"
+        assert cluster.query(sql, compute_index=1) == [(100_000,)]
+        assert fetch_offloaded(cluster, connection, f"SELECT sum(id) FROM {name}") == [(5_050_000,)]
+    connection.execute("DROP TABLE pairs CASCADE")
 
 
 def test_cancellation_stops_the_query_server(cluster: Cluster, connection: Connection) -> None:

@@ -11,16 +11,20 @@ from harness.polling import wait_until
 
 @dataclass(frozen=True)
 class Offload:
-    """Both fields are `None` for a statement that reads too few rows."""
+    """Both fields are `None` for a statement that reads too few rows. Both are set if only a subquery is offloaded."""
 
     node_name: str | None
     reason: str | None
 
 
+def find_query_server(plan: dict[str, Any]) -> str | None:
+    return plan.get("Query Server") or next(filter(None, map(find_query_server, plan.get("Plans", []))), None)
+
+
 def explain_offload(connection: psycopg.Connection[Any], sql: str) -> Offload:
     [([output],)] = connection.execute(f"EXPLAIN (ANALYZE, VERBOSE, FORMAT JSON) {sql}").fetchall()
     plan = output["Plan"]
-    return Offload(plan.get("Query Server"), plan.get("Not Offloaded") or output.get("Not Offloaded"))
+    return Offload(find_query_server(plan), plan.get("Not Offloaded") or output.get("Not Offloaded"))
 
 
 def count_offloads(cluster: Cluster) -> float:

@@ -178,6 +178,8 @@ pub enum SessionRequest {
     GetNotificationQueueUsage,
     /// The reply is the `DatabaseTableCounts` that the gateway has collected since the last such request.
     TakeTableCounts,
+    /// The reply is the `u64` count of the table's rows in the newest manifest that the gateway has loaded.
+    GetTieredRowCount(waterline_types::TableId),
 }
 
 /// A session counter of `pg_stat_database`, and its index in [`SessionCounters`].

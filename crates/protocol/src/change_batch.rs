@@ -37,6 +37,15 @@ impl ChangeBatch {
         self.get_first().is_none()
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    #[must_use]
+    pub fn copy_to_new_buffer(&self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), ..*self }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || Change::decode(&mut rest))

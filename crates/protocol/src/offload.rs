@@ -4,7 +4,7 @@
 //! rows. A value is a little-endian `u32` length, or `NULL_LENGTH`, and then one of:
 //!
 //! - the 8 little-endian bytes of the datum, for a type that PostgreSQL passes by value;
-//! - the text of a `numeric` or the label of an enum;
+//! - the text of a `numeric` or of a JSON value, or the label of an enum;
 //! - the bytes that PostgreSQL holds in memory, without a length header.
 
 use std::time::Duration;

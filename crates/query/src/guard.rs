@@ -272,7 +272,9 @@ impl ExecutionPlan for GuardExec {
             Guard::LimitBytes(limit, totals) => {
                 let mut meter = BatchMeter::new(limit, totals, batch_row_count, config.target_partitions());
                 let slices = split_batches(input, move |batch| {
-                    if count_batch_string_bytes(batch) < MIN_SPLIT_BYTES { usize::MAX } else { batch_row_count }
+                    let is_small =
+                        batch.num_rows() <= batch_row_count || count_batch_string_bytes(batch) < MIN_SPLIT_BYTES;
+                    if is_small { usize::MAX } else { batch_row_count }
                 });
                 slices.map(move |slice| slice.and_then(|slice| meter.add_batch(&slice).map(|()| slice))).boxed()
             }

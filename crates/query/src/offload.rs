@@ -109,6 +109,7 @@ pub fn check_result_types(request: &OffloadRequest, types: &[Type]) -> Result<()
             || matches!((sql_type, oid), (Float4, 700) | (Float8, 701) | (Decimal(_) | Numeric(_), 1700))
             || matches!((sql_type, oid), (Text | Varchar, 25 | 1043) | (Char, 1042) | (Date, 1082) | (Time, 1083))
             || matches!((sql_type, oid), (Timestamp, 1114) | (TimestampTz, 1184) | (Interval, 1186))
+            || matches!((sql_type, oid), (Json, 114) | (Jsonb, 3802))
     };
     let oids = &request.result_type_oids;
     if types.len() == oids.len() && types.iter().zip(oids).all(has_oid) {

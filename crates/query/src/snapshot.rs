@@ -13,8 +13,11 @@ use waterline_protocol::analytics::Tables;
 use waterline_protocol::log::FeedFilter;
 use waterline_types::{ControlState, ErrorKind, KeyRange, Lsn, Result, ShardSet, TableId};
 
+use crate::scan::ChangeCache;
+
 pub struct Snapshot {
     pub client: Client,
+    pub change_cache: Arc<ChangeCache>,
     pub lsn: Lsn,
     /// The position of the last schema change. `None` in a read of the past.
     pub schema_lsn: Option<Lsn>,
@@ -55,17 +58,19 @@ impl RowSource for Snapshot {
 
 pub struct SnapshotSource {
     pub client: Client,
+    change_cache: Arc<ChangeCache>,
     /// The tables at the schema position that was seen last.
     cached_tables: Mutex<(Lsn, Arc<Tables>)>,
 }
 
 impl SnapshotSource {
-    pub fn new(client: Client) -> Self {
-        Self { client, cached_tables: Mutex::default() }
+    pub fn new(client: Client, change_cache: Arc<ChangeCache>) -> Self {
+        Self { client, change_cache, cached_tables: Mutex::default() }
     }
 
     pub fn drop_cached_pages(&self) {
         self.client.get_column_store().drop_caches();
+        self.change_cache.drop_segments_through(Lsn::MAX);
     }
 
     /// Sends one request each to the log and the object store.
@@ -108,7 +113,8 @@ impl SnapshotSource {
         view: View,
     ) -> Result<Snapshot> {
         let guard = self.client.hold_snapshot(view.get_lsn());
-        let mut snapshot = Snapshot { client: self.client.clone(), lsn, schema_lsn, tables, view, _guard: guard };
+        let (client, change_cache) = (self.client.clone(), self.change_cache.clone());
+        let mut snapshot = Snapshot { client, change_cache, lsn, schema_lsn, tables, view, _guard: guard };
         if may_predate_upgrade(&snapshot.view) {
             snapshot.tables = Arc::new(correct_visibility(&snapshot, &snapshot.tables).boxed().await?);
         }

@@ -115,7 +115,7 @@ pub enum JsonTree {
     Object(Rc<BTreeMap<(usize, String), JsonTree>>),
 }
 
-fn quote_string(text: &str) -> String {
+pub fn quote_string(text: &str) -> String {
     serde_json::to_string(text).expect("a string can be encoded")
 }
 

@@ -12,7 +12,7 @@ pub mod float;
 mod functions;
 pub mod integer_filter;
 pub mod interval;
-mod json;
+pub mod json;
 mod kernel;
 mod monotonic;
 mod number_template;

@@ -6,6 +6,7 @@ use std::fmt;
 use num_bigint::BigInt;
 use num_traits::{Signed, ToPrimitive, Zero};
 
+use crate::decimal::{divide_mantissas, format_mantissa, parse_mantissa};
 use crate::kernel::Parse;
 use crate::{Bounds, Result, Type, bail, sql_error};
 
@@ -34,7 +35,7 @@ fn shift_left(mantissa: BigInt, digit_count: u32) -> BigInt {
 }
 
 /// Rounds halves away from zero.
-fn divide_rounding(dividend: BigInt, divisor: &BigInt) -> BigInt {
+pub(crate) fn divide_rounding(dividend: BigInt, divisor: &BigInt) -> BigInt {
     let doubled: BigInt = dividend * 2 / divisor;
     (doubled.signum() + doubled) / 2
 }
@@ -64,7 +65,10 @@ fn find_leading_group(mantissa: &BigInt, scale: u32) -> (i64, BigInt) {
     }
     let weight = (i64::from(count_digits(mantissa)) - 1 - i64::from(scale)).div_euclid(4);
     let lower_digit_count = (4 * weight + i64::from(scale) + 3) as u32;
-    (weight, mantissa.abs() * 1000 / compute_power_of_ten(lower_digit_count))
+    match mantissa.magnitude().to_u64().filter(|&magnitude| magnitude < 1 << 53) {
+        Some(magnitude) => (weight, (magnitude * 1000 / 10u64.pow(lower_digit_count)).into()),
+        None => (weight, mantissa.abs() * 1000 / compute_power_of_ten(lower_digit_count)),
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -80,7 +84,15 @@ impl Numeric {
         Finite(mantissa.into(), scale)
     }
 
+    /// Like [`Self::new`], but allocates no memory for a `mantissa` of 64 bits.
+    pub fn from_mantissa(mantissa: i128, scale: u32) -> Self {
+        Finite(i64::try_from(mantissa).map_or_else(|_| mantissa.into(), BigInt::from), scale)
+    }
+
     pub fn parse_literal(text: &str) -> Result<Self> {
+        if let Some((mantissa, scale)) = parse_mantissa(text) {
+            return Ok(Self::from_mantissa(mantissa, scale));
+        }
         let trimmed = text.trim_ascii();
         let sign = if trimmed.starts_with('-') { -1 } else { 1 };
         let unsigned = trimmed.strip_prefix(['-', '+']).unwrap_or(trimmed);
@@ -97,11 +109,7 @@ impl Numeric {
             };
         };
         check_digit_count(digit_count as u64 + u64::from(exponent.unsigned_abs()))?;
-        let mantissa = if digit_count <= 18 {
-            BigInt::from(sign * digits.fold(0, |value, digit| 10 * value + i64::from(digit - b'0')))
-        } else {
-            BigInt::parse_bytes(&digits.collect::<Vec<_>>(), 10).expect("the digits were checked") * sign
-        };
+        let mantissa = BigInt::parse_bytes(&digits.collect::<Vec<_>>(), 10).expect("the digits were checked") * sign;
         let scale = fraction.len() as i32 - exponent;
         Ok(Finite(shift_left(mantissa, (-scale).max(0) as u32), scale.max(0) as u32))
     }
@@ -208,6 +216,12 @@ impl Numeric {
         let (right_weight, right_group) = find_leading_group(right, *right_scale);
         let weight = left_weight - right_weight - i64::from(left_group <= right_group);
         let scale = choose_inexact_scale(4 * weight, *left_scale.max(right_scale));
+        if let Some((left, right)) = left.to_i128().zip(right.to_i128())
+            && let Some(exponent) = (scale + right_scale).checked_sub(*left_scale)
+            && let Some(quotient) = divide_mantissas(left, exponent, right)
+        {
+            return Ok(Self::from_mantissa(quotient, scale));
+        }
         let dividend = shift_left(left.clone(), scale + right_scale);
         Ok(Finite(divide_rounding(dividend, &shift_left(right.clone(), *left_scale)), scale))
     }
@@ -341,18 +355,14 @@ impl fmt::Display for Numeric {
             Finite(mantissa, scale) => (mantissa, *scale as usize),
             Special(value) => return formatter.write_str(&crate::float::format_float(*value)),
         };
-        let sign = if mantissa.is_negative() { "-" } else { "" };
-        match (mantissa.magnitude().to_u64(), 10u64.checked_pow(scale as u32)) {
-            (Some(magnitude), Some(1)) => write!(formatter, "{sign}{magnitude}"),
-            (Some(magnitude), Some(unit)) => {
-                write!(formatter, "{sign}{}.{:0scale$}", magnitude / unit, magnitude % unit)
-            }
-            _ => {
-                let digits = format!("{:01$}", mantissa.magnitude(), scale + 1);
-                let (integer, fraction) = digits.split_at(digits.len() - scale);
-                write!(formatter, "{sign}{integer}{}{fraction}", if scale > 0 { "." } else { "" })
-            }
+        let mut buffer = [0; _];
+        if let Some(text) = mantissa.to_i128().and_then(|mantissa| format_mantissa(mantissa, scale, &mut buffer)) {
+            return formatter.write_str(text);
         }
+        let sign = if mantissa.is_negative() { "-" } else { "" };
+        let digits = format!("{:01$}", mantissa.magnitude(), scale + 1);
+        let (integer, fraction) = digits.split_at(digits.len() - scale);
+        write!(formatter, "{sign}{integer}{}{fraction}", if scale > 0 { "." } else { "" })
     }
 }
 

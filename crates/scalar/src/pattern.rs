@@ -66,11 +66,13 @@ fn escape_character(character: char) -> String {
     regex::escape(character.encode_utf8(&mut [0; 4]))
 }
 
+/// A `%` at either end only removes that anchor, so that the `regex` crate can search for the literal next to it.
 pub fn translate_like(pattern: &str) -> Result<String> {
-    let mut output = String::from("^");
-    let mut characters = pattern.chars();
+    let mut output = String::from(if pattern.starts_with('%') { "" } else { "^" });
+    let mut characters = pattern.trim_start_matches('%').chars();
     while let Some(character) = characters.next() {
         match character {
+            '%' if characters.clone().all(|next| next == '%') => return Ok(output),
             '%' => output.push_str(".*"),
             '_' => output.push('.'),
             '\\' => match characters.next() {
@@ -101,7 +103,8 @@ pub fn replace_like_escape(pattern: &str, escape: &str) -> Result<String> {
 }
 
 /// PostgreSQL finds the longest match and the `regex` crate the first by priority. The two are the same for a sequence
-/// of greedily repeated character classes, so only that is accepted if `needs_extent`.
+/// of greedily repeated character classes, so only that is accepted if `needs_extent`. A choice among literals may precede the first
+/// repetition if none is a prefix of another, because at most one of them then matches.
 pub fn translate_regex(pattern: &str, flags: &str, needs_extent: bool) -> Result<String> {
     if !flags.chars().all(|flag| flag == 'i' || (flag == 'g' && needs_extent)) {
         bail!(Unsupported, "the regular expression flags \"{flags:.100}\"");
@@ -123,7 +126,9 @@ impl Translator<'_> {
 
     fn translate_pattern(mut self) -> Option<String> {
         let mut output = String::new();
-        let mut is_repeatable = false;
+        let (mut is_repeatable, mut has_repetition) = (false, false);
+        // The input from the start of the last group on.
+        let mut group_input = self.characters.as_str();
         while let Some(character) = self.characters.next() {
             match character {
                 '*' | '+' | '?' if is_repeatable => output.push(character),
@@ -134,7 +139,7 @@ impl Translator<'_> {
                     output.extend(["{", counts, "}"]);
                     self.characters = rest.chars();
                 }
-                '|' if self.needs_extent => return None,
+                '|' if self.needs_extent && (has_repetition || !self.is_in_literal_choice(group_input)) => return None,
                 '*' | '+' | '?' | '{' => return None,
                 '(' if self.consume_prefix("?:") => output.push_str("(?:"),
                 '(' | ')' | '|' | '^' | '$' | '.' => output.push(character),
@@ -142,9 +147,25 @@ impl Translator<'_> {
                 '\\' => output.push_str(&format!("[{}]", self.translate_escape()?)),
                 _ => output.push_str(&format!("[{}]", self.list_cases(character))),
             }
+            has_repetition |= "*+?{".contains(character);
+            if character == '(' {
+                group_input = self.characters.as_str();
+            }
             is_repeatable = if character == ')' { !self.needs_extent } else { !"*+?{(|^$".contains(character) };
         }
         Some(output)
+    }
+
+    /// Returns whether the next character belongs to the group that `group_input` starts with, and whether that group has only
+    /// literals of which none is a prefix of another.
+    fn is_in_literal_choice(&self, group_input: &str) -> bool {
+        let body = group_input.split(')').next().unwrap_or_default();
+        let mut literals: Vec<_> = body.split('|').map(str::to_ascii_lowercase).collect();
+        literals.sort_unstable();
+        group_input.len() - self.characters.as_str().len() <= body.len()
+            && !body.contains(|character| r"*+?{([\^$.".contains(character))
+            && (body.is_ascii() || !self.ignores_case)
+            && literals.windows(2).all(|pair| !pair[1].starts_with(&pair[0]))
     }
 
     fn list_cases(&self, character: char) -> String {

@@ -18,6 +18,12 @@ fn interpolate_keys(low: &[u8], high: &[u8], random: &mut impl Rng) -> Bytes {
 }
 
 impl Client {
+    /// Uses the manifest that is in memory.
+    pub fn get_tiered_row_count(&self, table: TableId) -> u64 {
+        let manifest = self.get_column_store().get_manifest();
+        manifest.and_then(|manifest| Some(manifest.tables.get(&table)?.get_live_row_count())).unwrap_or(0)
+    }
+
     pub(crate) async fn fetch_table_sizes(&self) -> Result<TableSizes> {
         let view = self.open_view(self.fetch_read_position().await?.lsn).await?;
         let mut sizes = TableSizes::default();

@@ -65,6 +65,10 @@ async fn answer_request(registry: Arc<Registry>, mut socket: UnixStream) -> io::
         SessionRequest::GetNotificationQueueUsage => {
             return send_reply(socket, postcard::to_stdvec(&get_hub().get_queue_usage())).await;
         }
+        SessionRequest::GetTieredRowCount(table) => {
+            let row_count = registry.client.get().map_or(0, |client| client.get_tiered_row_count(table));
+            return send_reply(socket, postcard::to_stdvec(&row_count)).await;
+        }
         SessionRequest::TakeTableCounts => {
             return send_reply(socket, postcard::to_stdvec(&registry.take_table_counts())).await;
         }

@@ -24,9 +24,10 @@ pub struct Registry {
     max_session_count: usize,
     state: Mutex<State>,
     session_ended: Notify,
-    /// These two are set before the first login.
+    /// These three are set before the first login.
     pub(crate) connection_limits: OnceLock<ConnectionLimits>,
     pub(crate) notification_hub: OnceLock<&'static NotificationHub>,
+    pub(crate) client: OnceLock<waterline_client::Client>,
 }
 
 #[derive(Default)]
@@ -64,6 +65,7 @@ impl Registry {
             session_ended: Notify::new(),
             connection_limits: OnceLock::new(),
             notification_hub: OnceLock::new(),
+            client: OnceLock::new(),
         }
     }
 

@@ -62,6 +62,7 @@ pub use self::statements::restarts::{prepare_trigger_call, record_notice};
 pub use self::statements::type_changes::{check_arbiter_index, may_await_rebuild, rebuild_arbiter_indexes};
 use self::statements::{concurrent_index, concurrent_queues, databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
+pub use self::statistics::row_counts::record_row_count;
 use crate::pg::ffi::call_guarded;
 use crate::transaction::catalog::{freshness, local_snapshots, progress, shared};
 

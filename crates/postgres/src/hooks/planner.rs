@@ -10,6 +10,7 @@ use pgrx::pg_sys::{self, Cost, IndexOptInfo, NodeTag, Oid, PlannerInfo, RelOptIn
 
 use crate::access::index::inverted::is_inverted_method;
 use crate::access::index::{IndexKind, IndexLayout};
+use crate::access::table::row_count;
 use crate::access::{relation, sequence};
 use crate::ddl::{self, past_queries};
 use crate::pg::error::raise_unsupported;
@@ -34,6 +35,7 @@ static NEXT_RELATION_HOOK: BackendLocal<Cell<pg_sys::get_relation_info_hook_type
 static NEXT_PATH_HOOK: BackendLocal<Cell<pg_sys::set_rel_pathlist_hook_type>> = BackendLocal::new(Cell::new(None));
 
 pub unsafe fn install_hooks() {
+    row_count::map_cache();
     NEXT_PLANNER_HOOK.set((&raw mut pg_sys::planner_hook).replace(Some(plan_query)));
     NEXT_RELATION_HOOK.set((&raw mut pg_sys::get_relation_info_hook).replace(Some(adjust_relation_info)));
     NEXT_PATH_HOOK.set((&raw mut pg_sys::set_rel_pathlist_hook).replace(Some(adjust_paths)));
@@ -51,7 +53,7 @@ unsafe extern "C-unwind" fn plan_query(
     let has_order_by_tid = crate::access::ctid::has_order_by_tid(query.cast());
     crate::session::pool::check_changed_settings();
     let _settings = past_queries::PlannerSettings::override_for_past();
-    let statement = super::offload::plan_query(query, || match NEXT_PLANNER_HOOK.get() {
+    let statement = super::offload::plan_query(query, options, |query, options| match NEXT_PLANNER_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query, text, options, parameters)),
         None => pg_sys::standard_planner(query, text, options, parameters),
     });
@@ -99,8 +101,7 @@ pub unsafe extern "C-unwind" fn estimate_table_size(
     row_count: *mut f64,
     all_visible_fraction: *mut f64,
 ) {
-    let analyzed_row_count = f64::from((*(*table).rd_rel).reltuples);
-    *row_count = if analyzed_row_count > 0.0 { analyzed_row_count } else { DEFAULT_ROW_COUNT };
+    *row_count = row_count::estimate_row_count(table).unwrap_or(DEFAULT_ROW_COUNT);
     *page_count = (SCAN_START_PAGES + *row_count / ROWS_PER_PAGE) as u32;
     *all_visible_fraction = 0.0;
 }
@@ -190,6 +191,9 @@ unsafe extern "C-unwind" fn adjust_paths(
 ) {
     if let Some(hook) = NEXT_PATH_HOOK.get() {
         ffi::call_guarded!(hook(root, info, range_index, entry));
+    }
+    if (*entry).rtekind == pg_sys::RTEKind::RTE_SUBQUERY {
+        return super::offload::add_subquery_path(&mut *info, entry);
     }
     if (*entry).rtekind != pg_sys::RTEKind::RTE_RELATION
         || !relation::is_stored(relation::open_relation((*entry).relid).as_ptr())

@@ -169,6 +169,7 @@ fn estimate_node(plan: &LogicalPlan, inputs: &[Estimate]) -> Estimate {
         }
         LogicalPlan::Union(_) => {
             estimate.row_count = inputs.iter().map(|input| input.row_count).sum();
+            estimate.table_row_count = inputs.iter().map(|input| input.table_row_count).fold(1.0, f64::max);
             estimate.columns.values_mut().for_each(|column| column.is_leading = false);
         }
         LogicalPlan::Sort(Sort { fetch: Some(limit), .. }) => estimate.row_count = input.row_count.min(*limit as f64),

@@ -118,9 +118,10 @@ fn push_filter(plan: &Plan, column: usize, filter: &Arc<JoinFilter>, is_mandator
 /// Each partition of the result may be executed only once.
 pub fn add_join_filters(plan: Plan) -> Result<Plan> {
     let filter_join = |node: Plan| {
-        // These return nothing for a probe row without a match.
+        // In these, a probe row without a match has no effect.
+        use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi, RightSemi};
         let join = to_plain_join(&node)
-            .filter(|join| matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::LeftMark));
+            .filter(|join| matches!(join.join_type, Inner | Left | LeftMark | LeftSemi | LeftAnti | RightSemi));
         let Some(join) = join else { return Ok(Transformed::no(node)) };
         let (mut build, mut probe) = (join.left.clone(), join.right.clone());
         for [column, probe_column] in iter_column_keys(join) {

@@ -59,6 +59,8 @@ fn trace_column(plan: &Plan, column: usize) -> Option<(usize, usize)> {
         match join.join_type {
             JoinType::Inner | JoinType::Left | JoinType::LeftMark if column < left_count => Some((0, column)),
             JoinType::Inner | JoinType::Right if column >= left_count => Some((1, column - left_count)),
+            JoinType::LeftSemi | JoinType::LeftAnti => Some((0, column)),
+            JoinType::RightSemi | JoinType::RightAnti => Some((1, column)),
             JoinType::RightMark if column < right_count => Some((1, column)),
             _ => None,
         }

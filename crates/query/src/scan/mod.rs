@@ -1,6 +1,7 @@
 //! The scan of a table at L: the column files at the watermark without the keys that changed above it, followed by
 //! the newest version of those keys.
 
+mod change_cache;
 mod exec;
 
 use std::sync::Arc;
@@ -15,8 +16,11 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use futures::{StreamExt, TryStreamExt};
 use waterline_client::SnapshotGuard;
 use waterline_columnar::{ColumnRange, Projection, Scan, ScanOptions, View, convert_rows, get_arrow_type};
+use waterline_protocol::change_batch::Change;
 use waterline_types::{Column, ColumnType, Direction, ErrorKind, KeyRange, Lsn, TableDescriptor, error};
 
+pub use self::change_cache::ChangeCache;
+use self::change_cache::merge_segments;
 pub use self::exec::ScanExec;
 use crate::snapshot::Snapshot;
 use crate::status::wrap_error;
@@ -24,12 +28,32 @@ use crate::status::wrap_error;
 /// How long a scan waits for a fold to take over changes that do not fit in memory.
 const FOLD_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const FOLD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_PAGE_CHANGE_COUNT: usize = 8192;
 
 struct RecentChanges {
     /// Ascending. Includes deleted keys.
     keys: Vec<Bytes>,
     batches: Vec<RecordBatch>,
     reservation: MemoryReservation,
+}
+
+impl RecentChanges {
+    fn append_page(
+        &mut self,
+        table: &TableDescriptor,
+        projection: &Projection,
+        page: &[Change<'_>],
+    ) -> waterline_types::Result<()> {
+        let batch =
+            convert_rows(table, projection, page.iter().filter_map(|change| change.row), Some(substitute_value))?;
+        let key_bytes: usize = page.iter().map(|change| 2 * size_of::<Bytes>() + change.key.len()).sum();
+        self.reservation.try_grow(key_bytes + batch.get_array_memory_size()).map_err(|_| {
+            error!(LimitExceeded, "the untiered changes of table {:?} exceed the query memory_budget", table.name)
+        })?;
+        self.keys.extend(page.iter().map(|change| Bytes::copy_from_slice(change.key)));
+        self.batches.extend((batch.num_rows() > 0).then_some(batch));
+        Ok(())
+    }
 }
 
 #[derive(Clone)]
@@ -134,17 +158,27 @@ async fn fetch_changes(
 ) -> waterline_types::Result<RecentChanges> {
     let reservation = MemoryConsumer::new("RecentChanges").register(&session.runtime_env().memory_pool);
     let mut changes = RecentChanges { keys: Vec::new(), batches: Vec::new(), reservation };
-    let pages = snapshot.client.scan_changes(table.id, KeyRange::ALL, Direction::Forward, base_lsn, snapshot.lsn);
-    let mut pages = pages.boxed();
-    while let Some(page) = pages.try_next().await? {
-        let batch =
-            convert_rows(table, projection, page.iter().filter_map(|change| change.row), Some(substitute_value))?;
-        let key_bytes: usize = page.iter().map(|change| 2 * size_of::<Bytes>() + change.key.len()).sum();
-        changes.reservation.try_grow(key_bytes + batch.get_array_memory_size()).map_err(|_| {
-            error!(LimitExceeded, "the untiered changes of table {:?} exceed the query memory_budget", table.name)
-        })?;
-        changes.keys.extend(page.iter().map(|change| Bytes::copy_from_slice(change.key)));
-        changes.batches.extend((batch.num_rows() > 0).then_some(batch));
+    if base_lsn >= snapshot.lsn {
+        return Ok(changes);
+    }
+    match snapshot.change_cache.fetch_segments(&snapshot.client, table.id, base_lsn, snapshot.lsn).await {
+        Ok(segments) => {
+            let mut merged_changes = merge_segments(&segments, base_lsn).peekable();
+            while merged_changes.peek().is_some() {
+                let page: Vec<_> = merged_changes.by_ref().take(MAX_PAGE_CHANGE_COUNT).collect();
+                changes.append_page(table, projection, &page)?;
+                tokio::task::yield_now().await;
+            }
+        }
+        // The projected columns can fit where the whole rows do not.
+        Err(error) if error.kind == ErrorKind::LimitExceeded => {
+            let Snapshot { client, lsn, .. } = snapshot;
+            let mut pages = client.scan_changes(table.id, KeyRange::ALL, Direction::Forward, base_lsn, *lsn).boxed();
+            while let Some(page) = pages.try_next().await? {
+                changes.append_page(table, projection, &page.iter().collect::<Vec<_>>())?;
+            }
+        }
+        Err(error) => return Err(error),
     }
     Ok(changes)
 }

@@ -125,6 +125,12 @@ impl Reduction {
         create_reducer(name, value_type).map(|_| Arc::new(Self { name, value_type }.into()))
     }
 
+    /// Returns whether `function` sums numerics. Unlike a sum of floats, that has one result for any order of rows.
+    pub fn is_numeric_sum(function: &AggregateUDF) -> bool {
+        let reduction = (&**function.inner() as &dyn std::any::Any).downcast_ref::<Self>();
+        matches!(reduction, Some(Self { name: "sum", value_type: Type::Numeric(_) }))
+    }
+
     pub(super) fn create_state(self) -> ReducerState {
         ReducerState {
             reducer: create_reducer(self.name, self.value_type).expect("it was created before"),

@@ -89,7 +89,7 @@ define_functions! {
     "$integer_to_decimal"(value: Int8) -> Mantissa = i128::from(value);
     "$decimal_to_integer"(mantissa: Mantissa) -> Int8 = narrow_to_int8(Some(mantissa))?;
     "$numeric_to_decimal"(value: Numeric) -> Mantissa = check_result(value.to_mantissa(), Type::NUMERIC)?;
-    "$decimal_to_numeric"(mantissa: Mantissa, scale: Int4) -> Numeric = Numeric::new(mantissa, scale as u32);
+    "$decimal_to_numeric"(mantissa: Mantissa, scale: Int4) -> Numeric = Numeric::from_mantissa(mantissa, scale as u32);
     // One division of two exact floats is correctly rounded.
     "$decimal_to_float"(mantissa: Mantissa, scale: Int4) -> Float8 = if mantissa.abs() < 1 << 53 && scale <= 18 {
         mantissa as i64 as f64 / 10i64.pow(scale as u32) as f64

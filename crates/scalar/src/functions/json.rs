@@ -16,6 +16,7 @@ define_functions! {
     "json_array_length"(json: Json) -> Int4 = count_elements(json)?;
     "jsonb_array_length"(json: Jsonb) -> Int4 = count_elements(json)?;
     "$json_path_step"(json: Jsonb, step: Text) -> Jsonb = follow_path_step(json, step)?;
+    "$json_quote"(text: Text) -> Text = quote_string(text);
     "$json_to_text"(json: Json) -> Text = convert_to_text(json)?;
     "$json_scalar"(json: Jsonb, type_name: Text) -> Text = expect_scalar(json, type_name)?;
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Div;
 
+use crate::decimal::multiply_mantissas;
 use crate::float::{Float, check_overflow, check_range};
 use crate::kernel::define_functions;
 use crate::numeric::{Numeric, Rounding};
@@ -90,7 +91,7 @@ define_functions! {
 
     "$decimal+"(left: Mantissa, right: Mantissa) -> Mantissa = check_result(left.checked_add(right), Type::NUMERIC)?;
     "$decimal-"(left: Mantissa, right: Mantissa) -> Mantissa = check_result(left.checked_sub(right), Type::NUMERIC)?;
-    "$decimal*"(left: Mantissa, right: Mantissa) -> Mantissa = check_result(left.checked_mul(right), Type::NUMERIC)?;
+    "$decimal*"(left: Mantissa, right: Mantissa) -> Mantissa = check_result(multiply_mantissas(left, right), Type::NUMERIC)?;
     "$decimal_round"(mantissa: Mantissa, divisor: Int8) -> Mantissa = crate::decimal::divide_rounding(mantissa, divisor);
 
     "$is_single_row"(row_count: Int8) -> Bool = match row_count {

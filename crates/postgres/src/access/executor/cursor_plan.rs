@@ -14,6 +14,8 @@ pub(super) unsafe fn remove_offload_if_updatable(query: &mut pg_sys::QueryDesc) 
     let root = (*query.plannedstmt).planTree;
     if (*root).type_ == NodeTag::T_CustomScan
         && CStr::from_ptr((*(*root.cast::<pg_sys::CustomScan>()).methods).CustomName) == OFFLOAD_SCAN_NAME
+        // The scan of a subquery has one, and its child lacks the names of the result's columns.
+        && (*root.cast::<pg_sys::CustomScan>()).custom_scan_tlist.is_null()
         && may_be_updatable((*root).lefttree)
     {
         let statement = ffi::allocate_zeroed::<pg_sys::PlannedStmt>();

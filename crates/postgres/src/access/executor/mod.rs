@@ -368,7 +368,9 @@ unsafe extern "C-unwind" fn run_utility(
     run_statement_step(StatementKind::Utility, std::ptr::null(), || {
         if !sequence::run_copy(statement, text, environment, completion) {
             sequence::track_added_identities((*statement).utilityStmt, || {
-                ddl::run_utility(statement, is_read_only_tree, context, run_statement);
+                ddl::record_row_count((*statement).utilityStmt, completion, || {
+                    ddl::run_utility(statement, is_read_only_tree, context, run_statement);
+                });
             });
         }
     });

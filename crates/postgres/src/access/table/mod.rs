@@ -12,6 +12,7 @@ mod lock;
 mod modify;
 mod moves;
 mod relocation;
+pub mod row_count;
 mod row_id;
 mod scan;
 mod storage;

@@ -5,6 +5,7 @@
 
 mod local_files;
 pub mod purge;
+pub mod row_counts;
 
 use std::cell::RefCell;
 

@@ -6,13 +6,14 @@ use super::Result;
 use super::correlation::{LocalPlanFeatures, has_quadratic_subquery};
 use super::query::get_range_entry;
 use crate::access::relation;
+use crate::access::table::row_count::estimate_row_count;
 use crate::pg::ffi;
 
 /// A query server scans about this many rows in the time in which PostgreSQL reads one through an index.
 const SCANNED_ROWS_PER_LOOKUP: f64 = 100.0;
 const MAX_STREAMED_SHARE: f64 = 0.25;
 
-/// The rows that a statement reads from the stored tables that have statistics.
+/// The rows that a statement reads from the stored tables whose sizes are known.
 #[derive(Default)]
 pub struct ReadEstimate {
     pub local_row_count: f64,
@@ -23,6 +24,7 @@ pub struct ReadEstimate {
     /// The results of uncorrelated subqueries. The other executor parameters come from outer rows.
     constant_parameters: *mut Bitmapset,
     features: LocalPlanFeatures,
+    pub custom_scans: Vec<*mut pg_sys::CustomScan>,
 }
 
 impl ReadEstimate {
@@ -31,6 +33,13 @@ impl ReadEstimate {
         for plan in ffi::iter_pointers(statement.subplans).chain([statement.planTree]) {
             estimate.add_plan(statement, plan, None);
         }
+        estimate
+    }
+
+    /// `plan` is a part of `statement`. Its own subplans are not counted.
+    pub unsafe fn from_plan(statement: &PlannedStmt, plan: *mut Plan) -> Self {
+        let mut estimate = Self::default();
+        estimate.add_plan(statement, plan, None);
         estimate
     }
 
@@ -66,6 +75,7 @@ impl ReadEstimate {
         self.features.has_anti_join |=
             matches!(node.type_, NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin)
                 && matches!((*plan.cast::<pg_sys::Join>()).jointype, JoinType::JOIN_ANTI | JoinType::JOIN_RIGHT_ANTI);
+        self.custom_scans.extend((node.type_ == NodeTag::T_CustomScan).then_some(plan.cast()));
         let mut add_child = |child| self.add_plan(statement, child, loop_count);
         match node.type_ {
             NodeTag::T_SeqScan | NodeTag::T_IndexScan | NodeTag::T_BitmapHeapScan => {
@@ -77,6 +87,13 @@ impl ReadEstimate {
                 // The planner's count is a guess if the outer table has no statistics.
                 let outer_row_count = (*node.lefttree).plan_rows.min(self.local_row_count - earlier_row_count);
                 self.add_plan(statement, node.righttree, Some(outer_row_count.max(1.0)));
+            }
+            NodeTag::T_Limit => {
+                let earlier_row_count = self.local_row_count;
+                self.add_plan(statement, node.lefttree, loop_count);
+                // The limit's cost covers the part of its input that runs. A query server still scans the whole tables.
+                let read_share = (node.total_cost / (*node.lefttree).total_cost).min(1.0);
+                self.local_row_count = earlier_row_count + (self.local_row_count - earlier_row_count) * read_share;
             }
             NodeTag::T_Append => ffi::iter_pointers((*plan.cast::<pg_sys::Append>()).appendplans).for_each(add_child),
             NodeTag::T_MergeAppend => {
@@ -90,10 +107,7 @@ impl ReadEstimate {
     unsafe fn add_scan(&mut self, statement: &PlannedStmt, plan: *mut Plan, loop_count: Option<f64>) {
         let entry = get_range_entry(statement.rtable, (*plan.cast::<pg_sys::Scan>()).scanrelid as i32);
         let table = relation::open_relation(entry.relid);
-        let table_row_count = f64::from((*table.rd_rel).reltuples);
-        if table_row_count <= 0.0 || !relation::is_stored(table.as_ptr()) {
-            return;
-        }
+        let Some(table_row_count) = estimate_row_count(table.as_ptr()) else { return };
         let row_count = if (*plan).type_ == NodeTag::T_SeqScan { table_row_count } else { (*plan).plan_rows };
         let is_key_range = (*plan).type_ == NodeTag::T_IndexScan
             && loop_count.is_none()

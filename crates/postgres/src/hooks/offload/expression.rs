@@ -27,9 +27,15 @@ impl Deparser {
 
     unsafe fn deparse_value(&mut self, node: *mut Node) -> Result<String> {
         pg_sys::check_stack_depth();
+        // Only an argument of a function such as `concat` keeps this type.
+        if (*node).type_ == NodeTag::T_Const && pg_sys::exprType(node) == pg_sys::UNKNOWNOID {
+            return Ok(self.add_parameter(node));
+        }
         let (class, collation) = (allowlist::classify_type(pg_sys::exprType(node))?, pg_sys::exprCollation(node));
         allowlist::check_collation(collation, "=")?;
         self.has_enums |= class == TypeClass::Enum;
+        // Even a comparison fails on a deeply nested value.
+        self.has_fallible_conditions |= !self.is_above_filters && class == TypeClass::Json;
         match class {
             // It cannot be evaluated alone, and the SQL passes arguments by position.
             _ if (*node).type_ == NodeTag::T_NamedArgExpr => refuse("a named argument"),
@@ -75,6 +81,7 @@ impl Deparser {
         check_input_collation(node)?;
         self.has_fallible_conditions |= !self.is_above_filters && !is_infallible(node);
         self.record_time_zones(node)?;
+        self.record_output_styles(node);
         match (*node).type_ {
             NodeTag::T_Var => self.deparse_column(&*node.cast()),
             NodeTag::T_OpExpr => self.deparse_operator(&*node.cast(), None),
@@ -153,6 +160,8 @@ impl Deparser {
             return Ok(());
         }
         let call = &*node.cast::<pg_sys::FuncExpr>();
+        // This one is marked immutable all the same.
+        self.uses_session_zone |= call.funcid.to_u32() == pg_sys::F_AGE_TIMESTAMPTZ_TIMESTAMPTZ;
         let index = match call.funcid.to_u32() {
             pg_sys::F_TIMEZONE_TEXT_TIMESTAMP | pg_sys::F_TIMEZONE_TEXT_TIMESTAMPTZ => 0,
             pg_sys::F_DATE_TRUNC_TEXT_TIMESTAMPTZ_TEXT => 2,
@@ -166,6 +175,25 @@ impl Deparser {
         Ok(())
     }
 
+    /// Records the parameters that the output functions below `node` read.
+    unsafe fn record_output_styles(&mut self, node: *mut Node) {
+        let arguments: Vec<*mut Node> = match (*node).type_ {
+            NodeTag::T_CoerceViaIO => vec![(*node.cast::<pg_sys::CoerceViaIO>()).arg.cast()],
+            NodeTag::T_OpExpr if pg_sys::exprType(node) == pg_sys::TEXTOID => {
+                ffi::iter_pointers((*node.cast::<pg_sys::OpExpr>()).args).collect()
+            }
+            NodeTag::T_FuncExpr if is_concatenation((*node.cast::<pg_sys::FuncExpr>()).funcid) => {
+                ffi::iter_pointers((*node.cast::<pg_sys::FuncExpr>()).args).collect()
+            }
+            _ => return,
+        };
+        for type_oid in arguments.into_iter().map(|argument| pg_sys::getBaseType(pg_sys::exprType(argument))) {
+            self.uses_session_zone |= type_oid == pg_sys::TIMESTAMPTZOID;
+            self.uses_output_styles |= matches!(type_oid, pg_sys::INTERVALOID | pg_sys::BYTEAOID)
+                || matches!(allowlist::classify_type(type_oid), Ok(TypeClass::Float | TypeClass::Instant));
+        }
+    }
+
     unsafe fn deparse_cast(&mut self, argument: *mut Node, target: Oid, modifier: i32) -> Result<String> {
         Ok(format!("{}::{}", self.deparse_expression(argument)?, allowlist::format_type(target, modifier)))
     }
@@ -173,6 +201,11 @@ impl Deparser {
     unsafe fn deparse_function(&mut self, call: *mut pg_sys::FuncExpr) -> Result<String> {
         use pg_sys::CoercionForm::{COERCE_EXPLICIT_CAST, COERCE_IMPLICIT_CAST};
         let pg_sys::FuncExpr { funcid, funcformat, funcresulttype, inputcollid, args, .. } = *call;
+        if let Some(name) = allowlist::find_json_path_function(funcid) {
+            return self.deparse_json_path(name, args);
+        } else if funcid.to_u32() == pg_sys::F_JSONB_BUILD_OBJECT_ANY {
+            check_json_members(args)?;
+        }
         let is_cast = matches!(funcformat, COERCE_EXPLICIT_CAST | COERCE_IMPLICIT_CAST)
             || matches!(funcid.to_u32(), pg_sys::F_DATE_TIMESTAMP | pg_sys::F_DATE_TIMESTAMPTZ);
         if !is_cast {
@@ -188,8 +221,21 @@ impl Deparser {
         self.deparse_cast(argument, funcresulttype, modifier)
     }
 
+    unsafe fn deparse_json_path(&mut self, name: &str, arguments: *mut List) -> Result<String> {
+        let [json, steps] = get_operands(arguments);
+        if !parameters::is_parameter(steps) {
+            return refuse("a JSON path that depends on a row");
+        }
+        Ok(format!("{name}({}, {})", self.deparse_expression(json)?, self.add_parameter(steps)))
+    }
+
     /// `keyword` replaces the operator's name.
     unsafe fn deparse_operator(&mut self, operation: &pg_sys::OpExpr, keyword: Option<&str>) -> Result<String> {
+        if allowlist::is_builtin(operation.opno)
+            && let Some(name) = allowlist::find_json_path_function(pg_sys::get_opcode(operation.opno))
+        {
+            return self.deparse_json_path(name, operation.args);
+        }
         let name = allowlist::get_operator_name(operation.opno, operation.inputcollid)?;
         let operands = ffi::iter_pointers(operation.args).map(|operand| self.deparse_operand(operand, &name));
         let mut tokens = operands.collect::<Result<Vec<_>>>()?;
@@ -246,19 +292,29 @@ impl Deparser {
                 order.trim_start(),
                 self.deparse_filter(call.aggfilter)?
             ));
-        } else if call.agglevelsup != 0 || !call.aggorder.is_null() {
-            return refuse("an aggregate with ORDER BY, or of an outer query,");
+        } else if call.agglevelsup != 0 {
+            return refuse("an aggregate of an outer query");
         }
-        let argument = match ffi::iter_pointers::<pg_sys::TargetEntry>(call.args).next() {
-            Some(argument) => self.deparse_expression((*argument).expr)?,
-            None => "*".to_owned(),
-        };
+        let is_ordered = !call.aggorder.is_null();
+        if call.aggfnoid.to_u32() != pg_sys::F_STRING_AGG_TEXT_TEXT && is_ordered {
+            return refuse("ORDER BY in an aggregate other than string_agg");
+        } else if call.aggfnoid.to_u32() == pg_sys::F_STRING_AGG_TEXT_TEXT && !is_ordered && call.aggdistinct.is_null()
+        {
+            return refuse("string_agg without ORDER BY or DISTINCT");
+        }
+        let arguments = ffi::iter_pointers::<pg_sys::TargetEntry>(call.args).filter(|&entry| !(*entry).resjunk);
+        let arguments = arguments.map(|entry| self.deparse_expression((*entry).expr)).collect::<Result<Vec<_>>>()?;
+        let argument = if call.aggstar { "*".to_owned() } else { arguments.join(", ") };
+        let order = self.deparse_order(call.aggorder, call.args)?;
         let quantifier = if call.aggdistinct.is_null() { "" } else { "DISTINCT " };
-        Ok(format!("{name}({quantifier}{argument}){}", self.deparse_filter(call.aggfilter)?))
+        Ok(format!("{name}({quantifier}{argument}{order}){}", self.deparse_filter(call.aggfilter)?))
     }
 
     unsafe fn deparse_window_function(&mut self, call: &pg_sys::WindowFunc) -> Result<String> {
         let name = allowlist::get_function_name(call.winfnoid, call.inputcollid)?;
+        if call.winfnoid.to_u32() == pg_sys::F_STRING_AGG_TEXT_TEXT {
+            return refuse("string_agg as a window function");
+        }
         let function = if call.winstar { format!("{name}(*)") } else { self.deparse_call(&name, call.args)? };
         let mut windows = ffi::iter_pointers::<pg_sys::WindowClause>(self.get_current_query().windowClause);
         let window = &*windows.find(|&window| (*window).winref == call.winref).expect("the query defines the window");
@@ -317,6 +373,26 @@ unsafe extern "C-unwind" fn is_mutable_function(function: Oid, _context: *mut st
     pg_sys::func_volatile(function) as u8 != pg_sys::PROVOLATILE_IMMUTABLE
 }
 
+/// Accepts the values of `jsonb_build_object` that depend on no setting and on no user's cast to `json`.
+unsafe fn check_json_members(arguments: *mut List) -> Result<()> {
+    let is_allowed = |argument: *mut Node| {
+        let type_oid = pg_sys::getBaseType(pg_sys::exprType(argument));
+        matches!(
+            type_oid,
+            pg_sys::UNKNOWNOID | pg_sys::BOOLOID | pg_sys::JSONBOID | pg_sys::TEXTOID | pg_sys::VARCHAROID
+        ) || allowlist::classify_type(type_oid) == Ok(TypeClass::Exact)
+    };
+    if ffi::iter_pointers(arguments).all(is_allowed) {
+        Ok(())
+    } else {
+        refuse("jsonb_build_object with a value of this type")
+    }
+}
+
+fn is_concatenation(function: Oid) -> bool {
+    matches!(function.to_u32(), pg_sys::F_CONCAT | pg_sys::F_CONCAT_WS)
+}
+
 /// Returns whether `node` raises no error, whatever the values of its operands.
 unsafe fn is_infallible(node: *mut Node) -> bool {
     use NodeTag::*;
@@ -332,7 +408,7 @@ unsafe fn is_infallible(node: *mut Node) -> bool {
 }
 
 unsafe fn get_operands(operands: *mut List) -> [*mut Node; 2] {
-    ffi::iter_pointers(operands).collect::<Vec<_>>().try_into().expect("a comparison has two operands")
+    ffi::iter_pointers(operands).collect::<Vec<_>>().try_into().expect("the operation has two operands")
 }
 
 /// PostgreSQL raises an error when it compares strings whose collations conflict.

@@ -16,7 +16,13 @@ use crate::pg::ffi;
 /// Returns whether `node` has a subquery whose result can depend on the order of its rows.
 #[pg_guard]
 unsafe extern "C-unwind" fn depends_on_row_order(node: *mut Node, context: *mut c_void) -> bool {
-    if node.as_ref().is_none_or(|node| node.type_ != NodeTag::T_Query) {
+    // The context is null outside a subquery. A query server merges the equal aggregates of the query itself.
+    if !context.is_null()
+        && node.as_ref().is_some_and(|node| node.type_ == NodeTag::T_Aggref)
+        && allowlist::depends_on_input_order(&*node.cast())
+    {
+        return true;
+    } else if node.as_ref().is_none_or(|node| node.type_ != NodeTag::T_Query) {
         return pg_sys::expression_tree_walker(node, Some(depends_on_row_order), context);
     }
     let query = &*node.cast::<Query>();
@@ -27,7 +33,7 @@ unsafe extern "C-unwind" fn depends_on_row_order(node: *mut Node, context: *mut 
         || query.hasDistinctOn
         || query.hasWindowFuncs
         || reads_common_table
-        || pg_sys::query_tree_walker(node.cast(), Some(depends_on_row_order), context, 0)
+        || pg_sys::query_tree_walker(node.cast(), Some(depends_on_row_order), node.cast(), 0)
 }
 
 unsafe fn has_subquery(node: *mut Node) -> bool {

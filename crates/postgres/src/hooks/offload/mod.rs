@@ -20,15 +20,18 @@ mod projection;
 mod query;
 mod request;
 mod scan;
+mod subqueries;
 mod time_zone;
 
 use std::cell::{Cell, RefCell};
-use std::ffi::c_char;
+use std::ffi::{c_char, c_int};
 
 use pgrx::pg_sys::{self, PlannedStmt, Query};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
 use self::estimate::ReadEstimate;
+use self::subqueries::PlanningScope;
+pub use self::subqueries::add_subquery_path;
 use crate::pg::ffi;
 use crate::pg::local::BackendLocal;
 
@@ -53,7 +56,7 @@ pub unsafe fn initialize() {
     GucRegistry::define_int_guc(
         c"waterline.offload_min_rows",
         c"Fewest rows that a plan must be estimated to read for its query to go to a query server.",
-        c"A table without statistics counts as empty. With 0, every eligible query is sent.",
+        c"A small table without statistics counts as empty. With 0, every eligible query is sent.",
         &MIN_ROW_COUNT,
         0,
         i32::MAX,
@@ -64,22 +67,41 @@ pub unsafe fn initialize() {
     NEXT_EXPLAIN_HOOK.set((&raw mut pg_sys::explain_per_plan_hook).replace(Some(explain_refusal)));
 }
 
-/// Calls `plan_locally`, which may modify `query`, and adds the custom scan if the statement is eligible.
+/// The cost accounts for a LIMIT that ends the scans early.
+unsafe fn get_min_cost() -> f64 {
+    f64::from(MIN_ROW_COUNT.get()) * pg_sys::cpu_tuple_cost
+}
+
+fn is_large(estimate: &ReadEstimate) -> bool {
+    estimate.local_row_count >= f64::from(MIN_ROW_COUNT.get())
+}
+
+unsafe fn check_gain(estimate: &ReadEstimate, query: *mut Query, plan: &pg_sys::Plan) -> Result<()> {
+    if MIN_ROW_COUNT.get() > 0 { estimate.check_gain(query, plan) } else { Ok(()) }
+}
+
+/// Calls `plan_locally`, which may modify its query, and adds custom scans if the statement or its subqueries are eligible.
 #[inline]
-pub unsafe fn plan_query(query: *mut Query, plan_locally: impl FnOnce() -> *mut PlannedStmt) -> *mut PlannedStmt {
+pub unsafe fn plan_query(
+    query: *mut Query,
+    options: c_int,
+    plan_locally: impl Fn(*mut Query, c_int) -> *mut PlannedStmt,
+) -> *mut PlannedStmt {
     let is_candidate = (*query).commandType == pg_sys::CmdType::CMD_SELECT && !(*query).rtable.is_null();
     let copy = (is_candidate && IS_ENABLED.get()).then(|| pg_sys::copyObjectImpl(query.cast()).cast::<Query>());
-    let statement = plan_locally();
-    let min_row_count = f64::from(MIN_ROW_COUNT.get());
+    let _scope = PlanningScope::enter(false);
+    let mut statement = plan_locally(query, options);
     let mut refusal = None;
-    // The cost accounts for a LIMIT that ends the scans early.
     if let Some(query) = copy
-        && (*(*statement).planTree).total_cost >= min_row_count * pg_sys::cpu_tuple_cost
+        && (*(*statement).planTree).total_cost >= get_min_cost()
         && let estimate = ReadEstimate::from_statement(&*statement)
-        && estimate.local_row_count >= min_row_count
+        && is_large(&estimate)
     {
-        let result = if min_row_count > 0.0 { estimate.check_gain(query, &*(*statement).planTree) } else { Ok(()) };
+        let result = check_gain(&estimate, query, &*(*statement).planTree);
         refusal = result.and_then(|()| scan::add_custom_scan(&mut *statement, query, estimate.local_row_count)).err();
+        if refusal.is_some() && (*statement).rowMarks.is_null() && !(*statement).hasModifyingCTE {
+            statement = subqueries::plan_subqueries(query, options, &plan_locally).unwrap_or(statement);
+        }
     }
     LAST_REFUSAL.replace(refusal.map(|reason| (statement, reason)));
     statement

@@ -164,10 +164,18 @@ unsafe fn format_literal(value: Option<Datum>, type_oid: Oid) -> String {
         format!("'{}'", copy_text(pg_sys::OidOutputFunctionCall(function, value)).replace('\'', "''"))
     });
     match pg_sys::getBaseType(type_oid) {
-        pg_sys::NAMEOID => format!("{literal}::text"),
+        pg_sys::NAMEOID | pg_sys::UNKNOWNOID => format!("{literal}::text"),
         base_type if pg_sys::type_is_enum(base_type) => literal,
         base_type => format!("{literal}::{}", format_type(base_type, -1)),
     }
+}
+
+/// Returns whether output functions format values as a query server does.
+pub unsafe fn has_default_styles() -> bool {
+    let previous = OutputStyles::set_defaults();
+    let [styles @ .., (_, extra_digit_count)] = previous.0;
+    // Every positive count selects the shortest exact text.
+    extra_digit_count > 0 && styles.into_iter().all(|(variable, value)| variable.read() == value)
 }
 
 /// The previous values of the variables that output functions read. Dropping it restores them.

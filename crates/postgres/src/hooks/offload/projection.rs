@@ -27,6 +27,7 @@ pub struct SplitQuery {
     pub zone_indexes: *mut List,
     pub has_enums: bool,
     pub uses_session_zone: bool,
+    pub uses_output_styles: bool,
 }
 
 impl SplitQuery {
@@ -53,8 +54,7 @@ impl SplitQuery {
                 let output = if (*query).distinctClause.is_null() || (*query).hasDistinctOn {
                     split_expression((*target).expr.cast(), (&raw mut splitter).cast())
                 } else {
-                    let sql = splitter.deparser.deparse_expression((*target).expr)?;
-                    splitter.add_column((*target).expr.cast(), sql)
+                    splitter.send_expression((*target).expr.cast())
                 };
                 outputs = pg_sys::lappend(outputs, output.cast());
             }
@@ -69,7 +69,7 @@ impl SplitQuery {
             .zip(0..)
             .filter(|&(parameter, _)| pg_sys::list_member(deparser.zone_arguments, parameter))
             .fold(std::ptr::null_mut(), |list, (_, index)| pg_sys::lappend_int(list, index));
-        let Deparser { permissions, has_enums, uses_session_zone, .. } = *deparser;
+        let Deparser { permissions, has_enums, uses_session_zone, uses_output_styles, .. } = *deparser;
         Ok(Self {
             template,
             parameters,
@@ -79,6 +79,7 @@ impl SplitQuery {
             zone_indexes,
             has_enums,
             uses_session_zone,
+            uses_output_styles,
         })
     }
 
@@ -86,7 +87,8 @@ impl SplitQuery {
     pub unsafe fn to_list(&self) -> *mut List {
         let bytes = pg_sys::cstring_to_text_with_len(self.template.as_ptr().cast(), self.template.len() as i32);
         let template = pg_sys::makeConst(pg_sys::BYTEAOID, -1, pg_sys::Oid::INVALID, -1, bytes.into(), false, false);
-        let flags = [self.has_enums, self.uses_session_zone].map(|flag| pg_sys::makeBoolConst(flag, false).cast());
+        let flags = [self.has_enums, self.uses_session_zone, self.uses_output_styles]
+            .map(|flag| pg_sys::makeBoolConst(flag, false).cast());
         let fields =
             [template.cast(), self.parameters, self.remote_columns, self.outputs, self.permissions, self.zone_indexes];
         fields.into_iter().chain(flags).fold(std::ptr::null_mut(), |list, field| pg_sys::lappend(list, field.cast()))
@@ -94,12 +96,22 @@ impl SplitQuery {
 
     pub unsafe fn from_list(list: *mut List) -> Self {
         let fields = ffi::iter_pointers::<List>(list).collect::<Vec<_>>().try_into();
-        let [template, parameters, remote_columns, outputs, permissions, zone_indexes, has_enums, uses_session_zone] =
+        let [template, parameters, remote_columns, outputs, permissions, zone_indexes, flags @ ..]: [_; 9] =
             fields.expect("the list is from `to_list`");
         let get_value = |field: *mut List| (*field.cast::<pg_sys::Const>()).constvalue;
         let template = String::from_utf8_lossy(ffi::get_varlena_bytes(get_value(template))).into_owned();
-        let [has_enums, uses_session_zone] = [has_enums, uses_session_zone].map(|flag| get_value(flag).value() != 0);
-        Self { template, parameters, remote_columns, outputs, permissions, zone_indexes, has_enums, uses_session_zone }
+        let [has_enums, uses_session_zone, uses_output_styles] = flags.map(|flag| get_value(flag).value() != 0);
+        Self {
+            template,
+            parameters,
+            remote_columns,
+            outputs,
+            permissions,
+            zone_indexes,
+            has_enums,
+            uses_session_zone,
+            uses_output_styles,
+        }
     }
 }
 
@@ -111,14 +123,32 @@ struct Splitter<'a> {
 }
 
 impl Splitter<'_> {
-    /// Returns a reference to the new remote column.
+    /// Returns a reference to a remote column with the value of `node`, or records why there is none.
+    unsafe fn send_expression(&mut self, node: *mut Node) -> *mut Node {
+        match self.deparser.deparse_expression(node) {
+            Ok(sql) => self.add_column(node, sql),
+            Err(reason) => {
+                self.refusal.get_or_insert(reason);
+                node
+            }
+        }
+    }
+
+    /// Returns a reference to the remote column `sql`.
     unsafe fn add_column(&mut self, node: *mut Node, sql: String) -> *mut Node {
-        self.texts.push(sql);
-        let number = self.texts.len() as i16;
         let (type_oid, modifier) = (pg_sys::exprType(node), pg_sys::exprTypmod(node));
+        // A domain's value and its cast to the base type have the same SQL.
+        let index = ffi::iter_pointers::<TargetEntry>(self.columns)
+            .zip(&self.texts)
+            .position(|(entry, text)| *text == sql && pg_sys::exprType((*entry).expr.cast()) == type_oid)
+            .unwrap_or(self.texts.len());
+        let number = index as i16 + 1;
         let column = pg_sys::makeVar(pg_sys::INDEX_VAR, number, type_oid, modifier, pg_sys::exprCollation(node), 0);
-        let entry = pg_sys::makeTargetEntry(column.cast(), number, std::ptr::null_mut(), false);
-        self.columns = pg_sys::lappend(self.columns, entry.cast());
+        if index == self.texts.len() {
+            self.texts.push(sql);
+            let entry = pg_sys::makeTargetEntry(column.cast(), number, std::ptr::null_mut(), false);
+            self.columns = pg_sys::lappend(self.columns, entry.cast());
+        }
         if self.texts.len() > pg_sys::MaxTupleAttributeNumber as usize {
             self.refusal = Some(format!("the result needs more than {} columns", pg_sys::MaxTupleAttributeNumber));
         }
@@ -126,25 +156,17 @@ impl Splitter<'_> {
     }
 }
 
-/// Returns `node` with its largest subexpressions that are on the allowlist replaced by remote columns.
+/// Returns `node` with its columns, aggregates, window functions and subqueries replaced by remote columns. A query server may
+/// refuse an expression that is on the allowlist, such as a pattern, so it gets none that it does not need.
 #[pg_guard]
 unsafe extern "C-unwind" fn split_expression(node: *mut Node, context: *mut c_void) -> *mut Node {
     use NodeTag::*;
     let splitter = &mut *context.cast::<Splitter>();
     if splitter.refusal.is_some() || node.is_null() {
-        return node;
+        node
+    } else if matches!((*node).type_, T_Var | T_Aggref | T_GroupingFunc | T_WindowFunc | T_SubLink) {
+        splitter.send_expression(node)
+    } else {
+        pg_sys::expression_tree_mutator_impl(node, Some(split_expression), context)
     }
-    let is_required = matches!((*node).type_, T_Var | T_Aggref | T_GroupingFunc | T_WindowFunc | T_SubLink);
-    let is_optional = matches!((*node).type_, T_OpExpr | T_FuncExpr | T_BoolExpr | T_CaseExpr | T_CoalesceExpr);
-    if is_required || is_optional && !parameters::is_parameter(node) {
-        match splitter.deparser.deparse_expression(node) {
-            Ok(sql) => return splitter.add_column(node, sql),
-            Err(reason) if is_required => {
-                splitter.refusal = Some(reason);
-                return node;
-            }
-            Err(_) => {}
-        }
-    }
-    pg_sys::expression_tree_mutator_impl(node, Some(split_expression), context)
 }

@@ -47,6 +47,8 @@ pub struct Deparser {
     /// The parameters that name a time zone.
     pub zone_arguments: *mut List,
     pub uses_session_zone: bool,
+    /// Whether a value's text depends on `DateStyle`, `IntervalStyle`, `extra_float_digits` or `bytea_output`.
+    pub uses_output_styles: bool,
     /// Whether a relation has row security or is a view with `security_barrier`.
     pub has_barriers: bool,
     /// Whether the current expression is evaluated only for rows that have passed all conditions of its query.

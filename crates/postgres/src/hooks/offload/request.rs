@@ -19,6 +19,8 @@ use crate::transaction::barrier::{SideEffect, prepare_side_effect};
 use crate::transaction::{self, snapshot};
 
 const SCHEMA_CHANGE_REASON: &str = "the schema has changed since the snapshot";
+const OUTPUT_STYLE_REASON: &str =
+    "a conversion to text needs the default DateStyle, IntervalStyle, extra_float_digits and bytea_output";
 
 unsafe fn is_partitioned(table: Relation) -> bool {
     (*(*table).rd_rel).relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE
@@ -78,6 +80,7 @@ pub unsafe fn build_request(query: &SplitQuery, node: &mut pg_sys::PlanState) ->
         (pg_sys::GetDatabaseEncoding() == pg_sys::pg_enc::PG_UTF8 as i32, "the database encoding is not UTF8"),
         (!time_zone.eq_ignore_ascii_case("localtime"), "the time zone depends on the machine"),
         (!(query.has_enums && may_have_changed_catalog), "the transaction may have changed an enum type"),
+        (!query.uses_output_styles || parameters::has_default_styles(), OUTPUT_STYLE_REASON),
     ];
     if let Some((_, reason)) = requirements.into_iter().find(|requirement| !requirement.0) {
         return Err(reason.to_owned());
@@ -188,7 +191,8 @@ enum ValueDecoder {
 
 impl ValueDecoder {
     unsafe fn new(type_oid: Oid) -> Self {
-        if type_oid == pg_sys::NUMERICOID || pg_sys::type_is_enum(type_oid) {
+        if matches!(type_oid, pg_sys::NUMERICOID | pg_sys::JSONOID | pg_sys::JSONBOID) || pg_sys::type_is_enum(type_oid)
+        {
             let (mut function_oid, mut parameter, mut function) = (Oid::INVALID, Oid::INVALID, Default::default());
             pg_sys::getTypeInputInfo(type_oid, &mut function_oid, &mut parameter);
             pg_sys::fmgr_info(function_oid, &mut function);
@@ -208,7 +212,7 @@ impl ValueDecoder {
             Self::FixedLength => ffi::copy_slice(bytes).as_ptr().into(),
             Self::VariableLength => pg_sys::cstring_to_text_with_len(bytes.as_ptr().cast(), bytes.len() as i32).into(),
             Self::Text(function, parameter) => {
-                let text = CString::new(bytes).expect("a number or a label has no zero byte");
+                let text = CString::new(bytes).expect("output text has no zero byte");
                 pg_sys::InputFunctionCall(function, text.as_ptr().cast_mut(), *parameter, -1)
             }
         }

@@ -1,4 +1,4 @@
-//! The custom scan at the root of an offloaded plan. Its child is the local plan.
+//! The custom scan at the root of an offloaded plan or subquery. Its child is the local plan.
 
 use std::ffi::{CStr, CString, c_char, c_int};
 
@@ -16,7 +16,7 @@ use crate::pg::local::BackendLocal;
 
 pub const REASON_LABEL: &CStr = c"Not Offloaded";
 
-static PLAN_METHODS: BackendLocal<pg_sys::CustomScanMethods> = BackendLocal::new(pg_sys::CustomScanMethods {
+pub static PLAN_METHODS: BackendLocal<pg_sys::CustomScanMethods> = BackendLocal::new(pg_sys::CustomScanMethods {
     CustomName: OFFLOAD_SCAN_NAME.as_ptr(),
     CreateCustomScanState: Some(create_state),
 });
@@ -48,6 +48,12 @@ pub unsafe fn register_methods() {
     pg_sys::RegisterCustomScanMethods(&*PLAN_METHODS);
 }
 
+/// `split_query` is from `SplitQuery::to_list`. Without `local_row_count`, the scan always runs its local plan.
+pub unsafe fn build_private_list(split_query: *mut pg_sys::List, local_row_count: Option<f64>) -> *mut pg_sys::List {
+    let row_count_node = pg_sys::makeInteger(local_row_count.map_or(-1, |count| count as c_int));
+    pg_sys::lappend(pg_sys::lappend(std::ptr::null_mut(), split_query.cast()), row_count_node.cast())
+}
+
 pub unsafe fn add_custom_scan(
     statement: &mut pg_sys::PlannedStmt,
     query: *mut pg_sys::Query,
@@ -57,9 +63,7 @@ pub unsafe fn add_custom_scan(
     if !statement.rowMarks.is_null() {
         return Err(ROW_LOCK_REASON.to_owned());
     }
-    let row_count_node = pg_sys::makeInteger(local_row_count as c_int);
-    let custom_private = pg_sys::lappend(std::ptr::null_mut(), SplitQuery::from_query(query)?.to_list().cast());
-    let custom_private = pg_sys::lappend(custom_private, row_count_node.cast());
+    let custom_private = build_private_list(SplitQuery::from_query(query)?.to_list(), Some(local_row_count));
     let child = statement.planTree;
     let mut targetlist = std::ptr::null_mut();
     for target in ffi::iter_pointers::<TargetEntry>((*child).targetlist).filter(|&target| !(*target).resjunk) {
@@ -112,7 +116,7 @@ unsafe extern "C-unwind" fn begin_scan(node: *mut CustomScanState, executor: *mu
 impl ScanState {
     unsafe fn get_private_node<T>(&self, index: usize) -> *mut T {
         let mut nodes = ffi::iter_pointers((*self.base.ss.ps.plan.cast::<CustomScan>()).custom_private);
-        nodes.nth(index).expect("the list is from `add_custom_scan`")
+        nodes.nth(index).expect("the list is from `build_private_list`")
     }
 
     unsafe fn get_query(&self) -> SplitQuery {
@@ -120,19 +124,20 @@ impl ScanState {
     }
 
     /// Saturates at `c_int::MAX`.
-    unsafe fn get_local_row_count(&self) -> f64 {
-        (*self.get_private_node::<pg_sys::Integer>(1)).ival.into()
+    unsafe fn get_local_row_count(&self) -> Option<f64> {
+        Some((*self.get_private_node::<pg_sys::Integer>(1)).ival.into()).filter(|&count| count >= 0.0)
     }
 
     /// Returns the name of the query server.
     unsafe fn run_remotely(&mut self) -> Result<String> {
+        let local_row_count = self.get_local_row_count().ok_or("the subquery would gain nothing")?;
         let (query, executor) = (self.get_query(), self.base.ss.ps.state);
         let request = request::build_request(&query, &mut self.base.ss.ps)?;
         self.output_states = parameters::prepare_outputs(query.outputs, executor)?;
         let descriptor = pg_sys::ExecTypeFromTL(query.remote_columns);
         self.remote_slot = pg_sys::ExecInitExtraTupleSlot(executor, descriptor, &raw const pg_sys::TTSOpsMinimalTuple);
         let (node_name, rows) =
-            fallback::fetch_result(request, self.get_local_row_count(), self.remote_slot, self.needs_random_access)?;
+            fallback::fetch_result(request, local_row_count, self.remote_slot, self.needs_random_access)?;
         self.remote_rows = rows;
         Ok(node_name)
     }

@@ -1,6 +1,6 @@
 //! Comparisons. DataFusion compares keys, whose Arrow order and equality are PostgreSQL's of the values.
 
-use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr};
 use pg_query::protobuf::{AExpr, AExprKind};
 use pg_query::{Node, NodeEnum};
@@ -44,7 +44,7 @@ pub fn find_operand_type(left: Type, right: Type) -> Option<Type> {
 
 /// Joins conditions by OR. Equalities with constants become an IN list, and conjuncts that all conditions share move
 /// out, where a join can use them as its keys.
-pub fn build_disjunction(conditions: Vec<Expr>) -> Expr {
+pub fn build_disjunction(mut conditions: Vec<Expr>) -> Expr {
     fn split_equality(condition: &Expr) -> Option<(&Expr, Expr)> {
         let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return None };
         right.as_literal().map(|_| (&**left, (**right).clone()))
@@ -61,6 +61,14 @@ pub fn build_disjunction(conditions: Vec<Expr>) -> Expr {
     };
     let first_conjuncts = conditions.first().filter(|_| conditions.len() > 1).map_or(Vec::new(), split_conjunction);
     let mut conjuncts: Vec<_> = first_conjuncts.into_iter().take(20).filter(is_shared).cloned().collect();
+    // A shared conjunct may keep a fallible one from being evaluated, so it then stays in each condition.
+    if !conjuncts.is_empty() && !conditions.iter().any(crate::sql::is_fallible) {
+        for condition in &mut conditions {
+            let mut own_conjuncts = split_conjunction_owned(std::mem::take(condition));
+            own_conjuncts.retain(|conjunct| !conjuncts.contains(conjunct));
+            *condition = combine_conditions(Operator::And, own_conjuncts);
+        }
+    }
     conjuncts.push(combine_conditions(Operator::Or, conditions));
     combine_conditions(Operator::And, conjuncts)
 }

@@ -1,12 +1,15 @@
 //! Function calls, and PostgreSQL's choice among overloads.
 
+use itertools::Itertools;
 use pg_query::protobuf::FuncCall;
+use waterline_scalar::json::quote_string;
 use waterline_scalar::{Category, Function, Type, bail, list_overloads};
 
+use super::casts::resolve_unknown;
 use super::decimals::{estimate_result_bounds, generalize_decimal, round_decimal};
 use crate::sql::collation::Collation;
 use crate::sql::syntax::get_object_name;
-use crate::sql::value::{Value, apply_function, call_exact};
+use crate::sql::value::{Value, apply_function, build_case, call_exact};
 use crate::sql::{Binder, Result};
 
 fn retain_best(candidates: &mut Vec<&'static Function>, types: &[Type], is_match: impl Fn(Type, Type) -> bool) {
@@ -89,6 +92,7 @@ impl Binder<'_> {
             ("jsonb_extract_path" | "jsonb_extract_path_text", [Value { sql_type: Type::Jsonb, .. }, _, ..]) => {
                 self.follow_json_path(arguments.remove(0), arguments, name.ends_with("text"))
             }
+            ("jsonb_build_object", _) if arguments.len() % 2 == 0 => self.build_json_object(arguments),
             ("generate_series", _) if std::mem::take(&mut self.get_scope().allows_series) => {
                 let (plan, value) = self.build_series(arguments)?;
                 self.get_scope().plan = plan;
@@ -131,6 +135,34 @@ impl Binder<'_> {
             arguments.push(self.format_value(value)?);
         }
         apply_function(list_overloads("$concat_ws")[0], arguments, Type::Text)
+    }
+
+    /// Builds the text of the object. Its cast orders the members, and keeps the last of equal keys.
+    fn build_json_object(&mut self, arguments: Vec<Value>) -> Result<Value> {
+        let mut parts = vec![Value::from_text("{", Type::Text)];
+        for (index, (key, value)) in arguments.into_iter().map(resolve_unknown).tuples().enumerate() {
+            let Some(name) = key.get_constant_text().filter(|_| key.sql_type == Type::Text) else {
+                bail!(Unsupported, "jsonb_build_object with a key that is not constant text")
+            };
+            let prefix = format!("{}{}:", if index == 0 { "" } else { "," }, quote_string(name));
+            let text = match value.sql_type {
+                Type::Text | Type::Varchar => call_exact("$json_quote", [value.relabel_as(Type::Text)])?,
+                Type::Bool
+                | Type::Jsonb
+                | Type::Int2
+                | Type::Int4
+                | Type::Int8
+                | Type::Decimal(_)
+                | Type::Numeric(_) => self.cast_value(value, Type::Text)?,
+                other => bail!(Unsupported, "jsonb_build_object with a value of type {}", self.describe_type(other)),
+            };
+            let null_text = Value::from_text("null", Type::Text).expression;
+            let text = build_case(vec![(text.expression.clone().is_null(), null_text)], text.expression);
+            parts.extend([Value::from_text(prefix, Type::Text), Value::new(text, Type::Text)]);
+        }
+        parts.push(Value::from_text("}", Type::Text));
+        let text = self.join_texts(Value::from_text("", Type::Text), parts)?;
+        self.cast_value(text, Type::Jsonb)
     }
 
     fn call_regex_function(&mut self, name: &str, arguments: Vec<Value>) -> Result<Value> {

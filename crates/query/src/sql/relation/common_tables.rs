@@ -18,6 +18,7 @@ use super::set_operations::{check_column_counts, get_operands, project_operand};
 use crate::sql::limits::{MAX_DEPTH, check_count, check_plan_size};
 use crate::sql::plan::{build_schema, create_column, get_column_name};
 use crate::sql::syntax::{expect_node, get_child};
+use crate::sql::udf::Reduction;
 use crate::sql::{Binder, Result};
 
 pub struct CommonTable {
@@ -46,7 +47,8 @@ fn count_work_tables(plan: &LogicalPlan) -> usize {
 fn depends_on_row_order(plan: &LogicalPlan) -> datafusion::error::Result<bool> {
     const ORDER_INDEPENDENT_NAMES: [&str; 6] = ["count", "sum", "min", "max", "bool_and", "bool_or"];
     let is_order_dependent = |term: &Expr| {
-        Ok(matches!(term, Expr::AggregateFunction(call) if !ORDER_INDEPENDENT_NAMES.contains(&call.func.name())))
+        let Expr::AggregateFunction(call) = term else { return Ok(false) };
+        Ok(!ORDER_INDEPENDENT_NAMES.contains(&call.func.name()) && !Reduction::is_numeric_sum(&call.func))
     };
     match plan {
         LogicalPlan::Aggregate(aggregate) => {
