@@ -35,6 +35,22 @@ It does so only while other backends start queries.
 - With every query server down, a statement waits for about as long as its local plan would run. A refusal instead would make one dead node stop all large queries.
 - The role and the limit are a new last field of the request. An older query server ignores it and refuses after 10 s, and the compute node then asks again.
 
+## Measurements
+
+Optimized development builds, 600,000 orders, no aggregate cache. The query server had one core, and all other nodes and pgbench shared two. 16 clients offered 200 hot transactions a second
+for 15 s, beside 50 analysts on reports 3 and 4 with `offload_min_rows = 50000`. Compilers kept the machine's load near 400, so the orders' p99 without analysts ranged from 41 to 324 ms.
+The builds alternated. Each cell has all runs.
+
+| Reports | Build | Orders' p50, ms | p99 | The same run's p99 without analysts | Reports finished | Running 2 s after the clients left |
+|---|---|---|---|---|---|---|
+| Offloaded | b3081022 | 598; 1,148; 3,189 | 1,589; 1,723; 3,880 | 112; 324; 121 | 89; 98; 89 | 40; 32; 39 |
+| Offloaded | New | 27; 12 | 134; 72 | 203; 44 | 157; 173 | 0; 0 |
+| `enable_offload = off` | b3081022 | 3,453; 3,222 | 4,073; 4,312 | 118; 64 | 4; 4 | 50; 50 |
+| `enable_offload = off` | New | 31; 13 | 183; 112 | 201; 41 | 4; 5 | 0; 0 |
+
+The offloaded rows show the gain of waiting alone, since no new run had a local report. The others show that of the slots and the yielding together.
+The noise is too large to tell whether the p99 rises by less than 10%. The query server's new order was not timed.
+
 ## Wrong guesses
 
 - `PGPROC.isRegularBackend` seemed to tell backends from parallel workers. Pooled backends clear it, so the limit on backends never applied. Its test found that.
