@@ -18,6 +18,8 @@ orders (computed from 500,000). So did every query on a table that was never ana
 A wider allowlist would send functions of the outermost select list that the query server may then refuse, and the statement would run locally where it had not before.
 So PostgreSQL computes that whole list. An older query server refuses only the new JSON constructs and alternations, and those statements stay local as they did.
 
+Allowing `sqrt` lost the error of an unread column in a `MATERIALIZED` query, which only its absence from the allowlist had kept. Such a column now keeps the statement local.
+
 ## Subqueries
 
 | Option | Outcome |

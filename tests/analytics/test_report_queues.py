@@ -16,7 +16,7 @@ from harness.polling import wait_until
 MAX_REPORT_COUNT = 3
 SETTINGS = {
     "settings.max_backends": 4 * MAX_REPORT_COUNT,
-    "compute.postgres_settings": ["waterline.max_local_reports = 1"],
+    "compute.postgres_settings": ["waterline.max_local_reports = 1", "waterline.max_report_wait = 600"],
 }
 SCHEMA = """
     CREATE TABLE sales AS SELECT generate_series(1, 1000) AS id;

@@ -3,7 +3,7 @@
 //! Tables are named by their ids. Range table entry `N` of the query numbered `Q` has the alias `tQ_N`, and the columns of a
 //! subquery are `c1`, `c2` and so on. No name therefore depends on the search path or on a user's alias.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use pgrx::pg_sys::{self, List, Node, NodeTag, Query, RTEKind, RangeTblEntry, TargetEntry};
 use waterline_protocol::offload::TABLE_ID_SCHEMA;
@@ -27,6 +27,8 @@ struct Level {
     omitted_by_range_index: HashMap<i32, OmittedColumns>,
     /// By name, the index of each WITH query.
     common_tables: HashMap<String, (usize, OmittedColumns)>,
+    /// The name of a WITH query and the number of a column, for each that the statement refers to.
+    read_columns: HashSet<(String, i16)>,
 }
 
 #[derive(Default)]
@@ -86,6 +88,7 @@ impl Deparser {
             number: self.query_count,
             omitted_by_range_index: HashMap::new(),
             common_tables: HashMap::new(),
+            read_columns: HashSet::new(),
         });
         let was_above_filters = std::mem::take(&mut self.is_above_filters);
         self.permissions = pg_sys::list_concat(self.permissions, (*query).rteperminfos);
@@ -161,7 +164,27 @@ impl Deparser {
         sql += &self.deparse_order(query.sortClause, query.targetList)?;
         sql += &self.deparse_optional("LIMIT", query.limitCount)?;
         sql += &self.deparse_optional("OFFSET", query.limitOffset)?;
+        self.check_unread_columns(query)?;
         Ok(sql.trim_start().to_owned())
+    }
+
+    /// MATERIALIZED asks for every column to be evaluated, with its errors, and a query server skips the unread ones.
+    unsafe fn check_unread_columns(&self, query: &Query) -> Result<()> {
+        use NodeTag::{T_Aggref, T_Const, T_Var, T_WindowFunc};
+        let read_columns = &self.levels.last().expect("the query has a level").read_columns;
+        for table in ffi::iter_pointers::<pg_sys::CommonTableExpr>(query.cteList) {
+            let is_skipped = |target: *mut TargetEntry| {
+                !(*target).resjunk
+                    && !matches!((*(*target).expr).type_, T_Var | T_Const | T_Aggref | T_WindowFunc)
+                    && !read_columns.contains(&(copy_text((*table).ctename), (*target).resno))
+            };
+            if (*table).ctematerialized == pg_sys::CTEMaterialize::CTEMaterializeAlways
+                && ffi::iter_pointers((*(*table).ctequery.cast::<Query>()).targetList).any(is_skipped)
+            {
+                return refuse("an unread computed column of a MATERIALIZED query");
+            }
+        }
+        Ok(())
     }
 
     unsafe fn deparse_common_tables(&mut self, query: &Query) -> Result<String> {
@@ -309,7 +332,11 @@ impl Deparser {
                 let name = copy_text(pg_sys::get_attname(entry.relid, number, false));
                 Ok(format!("{alias}.\"{}\"", name.replace('"', "\"\"")))
             }
-            _ => {
+            kind => {
+                if kind == RTEKind::RTE_CTE {
+                    let level_index = self.levels.len() - 1 - entry.ctelevelsup as usize;
+                    self.levels[level_index].read_columns.insert((copy_text(entry.ctename), number));
+                }
                 let level = self.levels.last().expect("the query has a level");
                 let reason = level.omitted_by_range_index.get(&range_index).and_then(|columns| columns.get(&number));
                 reason.cloned().map_or_else(|| Ok(format!("{alias}.c{number}")), Err)
