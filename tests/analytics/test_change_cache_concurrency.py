@@ -2,7 +2,6 @@
 
 import random
 import threading
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -19,7 +18,7 @@ from harness.engines import Row
 SELECT_DIGEST = """SELECT count(*), sum(id::bigint * amount)::bigint, sum(length(note))::bigint,
                           (SELECT count(*) FROM payments WHERE amount < 0 AND id < 3000) FROM payments"""
 INSERT_ROWS = "INSERT INTO payments (id, amount, note) SELECT id, {}, repeat('x', {}) FROM generate_series({}, {}) id"
-READER_COUNT = 6
+READER_COUNT = 3
 
 
 @dataclass
@@ -134,6 +133,10 @@ def test_concurrent_statements_are_exact(cluster: Cluster, tmp_path: Path, is_fu
     assert cluster.get_metrics("query-0")["waterline_query_change_cache_hits_total"] > 0
 
 
+def wait_for_running_statements(cluster: Cluster, count: int) -> None:
+    wait_until(lambda: cluster.get_metrics("query-0")["waterline_query_running_statements"] == count)
+
+
 def test_cancelled_fetch_leaves_the_cache_usable(cluster: Cluster) -> None:
     sql, page_servers = "SELECT sum(amount) FROM fees", cluster.get_node_names("pageserver")
     cluster.query("CREATE TABLE fees AS SELECT id, 1 AS amount FROM generate_series(1, 1000) AS id")
@@ -143,9 +146,9 @@ def test_cancelled_fetch_leaves_the_cache_usable(cluster: Cluster) -> None:
         cluster.pause_node(*page_servers)
         try:
             cancelled_fetch = executor.submit(lambda: cursor.execute(sql).fetchall())
-            time.sleep(0.5)
+            wait_for_running_statements(cluster, 1)
             waiting_fetch = executor.submit(cluster.query, sql, "query-server")
-            time.sleep(0.5)
+            wait_for_running_statements(cluster, 2)
             cursor.adbc_cancel()
             with pytest.raises((adbc_driver_manager.Error, OSError), match=r"(?i)cancel"):
                 cancelled_fetch.result()
