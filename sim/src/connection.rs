@@ -30,12 +30,12 @@ impl Host {
         })
     }
 
-    /// Answers a `Request::Connect`, and passes the connection's requests to `handler`.
+    /// Answers a `Request::Connect`, and passes the connection's requests to `handler`, each with whether the next has arrived.
     pub fn accept_connection<S: Service>(
         &self,
         stream: DuplexStream,
         responder: Responder,
-        handler: impl Fn(S) + 'static,
+        handler: impl FnMut(S, bool) + 'static,
     ) {
         responder.send(Ok(Reply::Done));
         self.spawn_task(async move { drop(serve_stream(stream, handler).await) });

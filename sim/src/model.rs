@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use waterline_protocol::changed_keys::{ChangedItem, ChangedKeys, iter_changed_keys};
 use waterline_types::record::ShardAssignment;
 use waterline_types::{
     Commit, ControlState, ErrorKind, KeyBuilder, Lsn, Record, Replaced, Result, RowBuilder, RowReader, SortOrder,
@@ -142,6 +143,27 @@ impl Model {
 
     pub fn get_event_count(&self, name: &str) -> u64 {
         self.event_counts.get(name).copied().unwrap_or(0)
+    }
+
+    /// A log node has applied control sections. The model has applied the records themselves.
+    pub fn check_control_state(&self, state: &ControlState) {
+        let lsn = state.lsn;
+        assert!(lsn != self.get_lsn() || *state == self.replica.control, "wrong control state at LSN {lsn}");
+    }
+
+    /// A leader reports `changes` for `(after, through]`. It has recorded those of earlier terms as a follower.
+    pub fn check_changed_keys(&self, after: Lsn, through: Lsn, changes: &ChangedKeys) {
+        let Some(records) = self.log.get(after.0 as usize..through.0 as usize) else { return };
+        let mut expected_keys = Vec::new();
+        for (lsn, record) in (after.0 + 1..).map(Lsn).zip(records) {
+            let Record::Commit(commit) = record else { continue };
+            expected_keys.extend(iter_changed_keys(&commit.writes, &[]).map(|(hash, _)| (lsn, hash)));
+        }
+        let keys = changes.iter().filter_map(|change| match change {
+            (lsn, ChangedItem::Key(hash, _)) => Some((lsn, hash)),
+            _ => None,
+        });
+        assert!(keys.eq(expected_keys), "wrong changed keys above LSN {after}");
     }
 
     /// A log node regards `record` as committed.

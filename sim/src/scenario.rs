@@ -34,6 +34,8 @@ pub enum PlantedFault {
     OmitInstalledClaims,
     SkipIncrementRebase,
     OmitCachedRead,
+    OmitLoggedKeys,
+    OmitLoggedTables,
     IgnoreLostChanges,
     VoteBeforeRegistration,
     ProposeUnrecordedMembership,

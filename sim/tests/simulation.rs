@@ -33,6 +33,7 @@ fn quick_seeds_keep_every_promise() {
         "sequence grants",
         "recovered locks",
         "positions without a read index",
+        "blocks of several records",
     ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
     }
@@ -219,6 +220,16 @@ fn omitting_the_locks_of_open_claims_is_caught() {
 #[test]
 fn logging_an_increment_of_an_outdated_version_is_caught() {
     assert_fault_is_caught(PlantedFault::SkipIncrementRebase, "lost increment");
+}
+
+#[test]
+fn a_control_section_without_changed_keys_is_caught() {
+    assert_fault_is_caught(PlantedFault::OmitLoggedKeys, "wrong changed keys");
+}
+
+#[test]
+fn a_control_section_without_written_tables_is_caught() {
+    assert_fault_is_caught(PlantedFault::OmitLoggedTables, "wrong control state");
 }
 
 #[test]

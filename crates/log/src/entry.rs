@@ -8,6 +8,8 @@ use waterline_protocol::batch::BatchHeader;
 use waterline_types::versions::{check_readable_version, decode_payload};
 use waterline_types::{ControlState, NodeName, Result};
 
+use crate::control_section::split_payload;
+
 const TAG_MEMBERSHIP: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +56,8 @@ pub enum Payload {
     /// The first entry of a leader's term, or the one after a change of the members.
     Empty,
     Membership(Membership),
-    /// Records with consecutive LSNs, in the format of [`waterline_protocol::batch`].
+    /// Records with consecutive LSNs, in the format of [`waterline_protocol::batch`]. A
+    /// [control section](crate::control_section) may precede them.
     Batch(BatchHeader),
 }
 
@@ -63,7 +66,7 @@ impl Payload {
         Ok(match payload.split_first() {
             None => Self::Empty,
             Some((&TAG_MEMBERSHIP, body)) => Self::Membership(postcard::from_bytes(body)?),
-            Some(_) => Self::Batch(BatchHeader::decode(payload)?.0),
+            Some(_) => Self::Batch(BatchHeader::decode(split_payload(payload)?.1)?.0),
         })
     }
 

@@ -3,6 +3,7 @@
 //! [`node::LogNode`] is the whole protocol as a state machine. [`run`] connects it to sockets, a disk and a timer.
 
 pub mod consensus;
+pub mod control_section;
 mod coordinator;
 pub mod entry;
 pub mod node;

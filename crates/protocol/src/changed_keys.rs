@@ -2,15 +2,18 @@
 //! keep their row caches exact.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::{black_box, select_unpredictable};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::key::hash_table_key;
 use waterline_types::validation_set::CachedRead;
-use waterline_types::{ColumnMask, Commit, Lsn, Replaced, TableId, varint};
+use waterline_types::{ColumnMask, CommitSummary, Lsn, Replaced, TableId, WriteBatch, varint};
 
 /// The chains' heads fit in a core's cache, and most look-ups read nothing else.
-const CHAIN_COUNT: usize = 1 << 14;
+const MIN_CHAIN_COUNT: usize = 1 << 14;
+/// A larger history has more chains, since more commits are in flight at the rates that need it.
+const ENTRIES_PER_CHAIN: usize = 8;
 /// Bounds a look-up of a hot key from an old position.
 const MAX_VISITED_ITEMS: usize = 4096;
 /// An entry that is further back is unlikely to be in the core's cache.
@@ -33,6 +36,17 @@ pub enum ChangedItem {
     Table(TableId),
     /// One bit for each group of tables that may have had any write, since the previous position and through this one.
     TableGroups(u64),
+}
+
+/// The fields of [`ChangedItem::Key`].
+pub type ChangedKey = (u32, ColumnMask);
+
+/// `changed_columns` is that of the commit's validation set.
+pub fn iter_changed_keys(writes: &WriteBatch, changed_columns: &[ColumnMask]) -> impl Iterator<Item = ChangedKey> {
+    writes.iter().filter(|write| write.replaced != Replaced::Nothing).enumerate().map(|(index, write)| {
+        let columns = changed_columns.get(index).filter(|&&columns| columns != ColumnMask::EMPTY);
+        (hash_table_key(write.table, write.key), columns.copied().unwrap_or(ColumnMask::ALL))
+    })
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -91,22 +105,29 @@ pub struct RecentChanges {
 impl RecentChanges {
     /// Keeps up to `capacity` of the changes above `base_lsn`.
     pub fn new(base_lsn: Lsn, capacity: usize) -> Self {
-        let (entries, chain_heads) = (VecDeque::new(), vec![(0, Lsn::ZERO); CHAIN_COUNT.min(capacity)]);
+        let chain_count = (capacity / ENTRIES_PER_CHAIN).max(MIN_CHAIN_COUNT).min(capacity).next_power_of_two();
+        let (entries, chain_heads) = (VecDeque::new(), vec![(0, Lsn::ZERO); chain_count]);
         let (table_lsns, group_lsns) = (BTreeMap::new(), [base_lsn; TABLE_GROUP_COUNT]);
         Self { capacity, base_lsn, entries, last_number: 0, chain_heads, table_lsns, group_lsns }
     }
 
-    /// `changed_columns` is that of the commit's footprint.
-    pub fn push_commit(&mut self, lsn: Lsn, commit: &Commit, changed_columns: &[ColumnMask]) {
-        commit.tables.iter().for_each(|&table| self.group_lsns[get_table_group(table)] = lsn);
-        if commit.intent_count > 0 {
+    /// `changed_keys` is the result of [`iter_changed_keys`].
+    pub fn push_commit(
+        &mut self,
+        lsn: Lsn,
+        commit: &CommitSummary<'_>,
+        changed_keys: impl Iterator<Item = ChangedKey>,
+    ) {
+        commit.tables.iter().for_each(|&table| self.record_table_write(table, lsn));
+        if commit.head.intent_count > 0 {
             commit.tables.iter().for_each(|&table| self.push_item(lsn, ChangedItem::Table(table)));
         }
-        for (index, write) in commit.writes.iter().filter(|write| write.replaced != Replaced::Nothing).enumerate() {
-            let columns = changed_columns.get(index).filter(|&&columns| columns != ColumnMask::EMPTY);
-            let columns = columns.copied().unwrap_or(ColumnMask::ALL);
-            self.push_item(lsn, ChangedItem::Key(hash_table_key(write.table, write.key), columns));
-        }
+        changed_keys.for_each(|(hash, columns)| self.push_item(lsn, ChangedItem::Key(hash, columns)));
+    }
+
+    pub fn record_table_write(&mut self, table: TableId, lsn: Lsn) {
+        let group_lsn = &mut self.group_lsns[get_table_group(table)];
+        *group_lsn = lsn.max(*group_lsn);
     }
 
     /// `lsn` must not decrease.
@@ -152,7 +173,16 @@ impl RecentChanges {
     }
 
     fn get_chain_index(&self, hash: u32) -> usize {
-        hash as usize % self.chain_heads.len()
+        hash as usize & (self.chain_heads.len() - 1)
+    }
+
+    /// Brings the start of each key's chain above its position into the CPU's cache. Unlike those of the look-ups that follow,
+    /// these loads do not depend on each other, so their misses overlap.
+    pub fn prefetch_chains(&self, keys: impl Iterator<Item = (u32, Lsn)> + Clone) {
+        let heads = keys.map(|(hash, after)| (self.chain_heads[self.get_chain_index(hash)], after));
+        black_box(heads.clone().fold(0, |bits, ((number, _), _)| bits ^ number));
+        let ages = heads.map(|((number, lsn), after)| select_unpredictable(lsn > after, self.last_number - number, 0));
+        black_box(ages.fold(0, |bits, age| bits ^ self.get_entry(age).map_or(0, |entry| entry.value)));
     }
 
     /// Returns at least the columns of the row that changed above `after`.
@@ -218,7 +248,7 @@ impl RecentChanges {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use waterline_types::Write;
+    use waterline_types::{Commit, Write};
 
     use super::*;
 
@@ -231,10 +261,13 @@ mod tests {
         let small_commit = Commit { writes: writes.into_iter().collect(), ..Commit::default() };
         let large_commit = Commit { intent_count: 2, tables: [TABLE][..].into(), ..Commit::default() };
         let mut recent = RecentChanges::new(Lsn::ZERO, 3);
-        recent.push_commit(Lsn(6), &small_commit, &[]);
-        recent.push_commit(Lsn(7), &small_commit, &[]);
-        recent.push_commit(Lsn(8), &large_commit, &[]);
-        recent.push_commit(Lsn(9), &small_commit, &[ColumnMask(5)]);
+        let mut push_commit = |lsn, commit: &Commit, columns: &[ColumnMask]| {
+            recent.push_commit(Lsn(lsn), &commit.get_summary(), iter_changed_keys(&commit.writes, columns));
+        };
+        push_commit(6, &small_commit, &[]);
+        push_commit(7, &small_commit, &[]);
+        push_commit(8, &large_commit, &[]);
+        push_commit(9, &small_commit, &[ColumnMask(5)]);
         let list_changes =
             |after, through| Some(recent.get_changes(Lsn(after), Lsn(through))?.iter().collect::<Vec<_>>());
         let hash = hash_table_key(TABLE, b"b");

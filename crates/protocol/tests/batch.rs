@@ -59,7 +59,7 @@ fn a_later_version_or_an_unknown_record_is_an_error() {
     for batch in [encode_batch(99, &[], 0), encode_batch(4, &[Record::RaiseClusterVersion(ClusterVersion(99))], 0)] {
         let error = decode_records(&batch).unwrap_err();
         assert_eq!(error.kind, ErrorKind::Unsupported);
-        assert!(error.message.ends_with("has format version 99; this build reads 1 to 5"), "{error}");
+        assert!(error.message.ends_with("has format version 99; this build reads 1 to 6"), "{error}");
     }
     let mut batch = encode_batch(4, &[Record::FinishPurge(Lsn(1))], 0);
     let variant_offset = batch.len() - 2;

@@ -19,8 +19,8 @@ use crate::schema::IndexCoverage;
 pub use crate::session::{FencedSessions, Session, SlotOutcome};
 use crate::versions::{check_readable_version, deserialize_since};
 use crate::{
-    ClusterIdentity, ClusterVersion, Column, Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result,
-    SHARD_COUNT, SequenceId, SessionId, ShardSet, TableDescriptor, TableId, TransactionId, error,
+    ClusterIdentity, ClusterVersion, Column, Commit, CommitSummary, Epoch, Intent, Lsn, NodeName, ProcessId, Record,
+    Result, SHARD_COUNT, SequenceId, SessionId, ShardSet, TableDescriptor, TableId, TransactionId, error,
 };
 
 const MAX_SLOT_COUNT: u32 = 1 << 17;
@@ -140,13 +140,11 @@ pub enum ValidationOutcome {
 impl ControlState {
     pub fn validate(&self, record: &Record) -> ValidationOutcome {
         let reject = |error| ValidationOutcome::Reply(Err(error));
-        if let Err(error) = self.version.require_version(record.get_required_version(), "the log record") {
-            return match record {
-                Record::Commit(Commit { transaction, .. }) => {
-                    self.validate_transaction(*transaction, || ValidationOutcome::Abort(*transaction, error))
-                }
-                _ => reject(error),
-            };
+        if let Record::Commit(commit) = record {
+            return self.validate_commit(&commit.get_summary());
+        }
+        if let Err(error) = self.check_record_version(record.get_required_version()) {
+            return reject(error);
         }
         if record.is_sequence_change()
             && let Err(error) = self.check_unfenced()
@@ -154,10 +152,7 @@ impl ControlState {
             return reject(error);
         }
         match record {
-            Record::Commit(commit) if !self.sessions.contains_key(&commit.transaction.session) => {
-                ValidationOutcome::Reply(self.fenced_sessions.get_outcome(commit.transaction))
-            }
-            Record::Commit(commit) => self.validate_transaction(commit.transaction, || self.validate_commit(commit)),
+            Record::Commit(_) => unreachable!("a commit is validated by its summary"),
             Record::Intent(intent) => self.validate_transaction(intent.transaction, || self.validate_intent(intent)),
             Record::FileBlock(block) => {
                 self.validate_transaction(block.transaction, || self.bulk.validate_block(block))
@@ -203,38 +198,38 @@ impl ControlState {
         }
     }
 
+    fn check_record_version(&self, required_version: u32) -> Result<()> {
+        self.version.require_version(required_version, "the log record")
+    }
+
+    pub fn validate_commit(&self, commit: &CommitSummary<'_>) -> ValidationOutcome {
+        let transaction = commit.head.transaction;
+        match self.sessions.get(&transaction.session) {
+            Some(session) => validate_slot(session, transaction, || self.validate_undecided_commit(commit, session)),
+            None => ValidationOutcome::Reply(self.fenced_sessions.get_outcome(transaction)),
+        }
+    }
+
     fn validate_transaction(
         &self,
         transaction: TransactionId,
         validate_record: impl FnOnce() -> ValidationOutcome,
     ) -> ValidationOutcome {
-        let Some(session) = self.sessions.get(&transaction.session) else {
-            return ValidationOutcome::Reply(Err(error!(SessionFenced, "session {} is fenced", transaction.session)));
-        };
-        match session.get_outcome(transaction.slot) {
-            None if transaction.slot >= MAX_SLOT_COUNT => ValidationOutcome::Reply(Err(error!(
-                LimitExceeded,
-                "a session runs at most {MAX_SLOT_COUNT} transactions at once"
-            ))),
-            Some(outcome) if outcome.sequence == transaction.sequence => {
-                ValidationOutcome::Reply(outcome.result.clone())
-            }
-            Some(outcome) if outcome.sequence > transaction.sequence => ValidationOutcome::Reply(Err(error!(
-                OutcomeUnknown,
-                "transaction {transaction} was superseded in its slot"
-            ))),
-            _ => validate_record(),
+        match self.sessions.get(&transaction.session) {
+            Some(session) => validate_slot(session, transaction, validate_record),
+            None => ValidationOutcome::Reply(Err(error!(SessionFenced, "session {} is fenced", transaction.session))),
         }
     }
 
-    fn validate_commit(&self, commit: &Commit) -> ValidationOutcome {
-        let abort = |error| ValidationOutcome::Abort(commit.transaction, error);
-        if let Err(error) = self.check_unfenced() {
+    fn validate_undecided_commit(&self, commit: &CommitSummary<'_>, session: &Session) -> ValidationOutcome {
+        let head = &commit.head;
+        let abort = |error| ValidationOutcome::Abort(head.transaction, error);
+        if let Err(error) = self.check_record_version(head.required_version).and_then(|()| self.check_unfenced()) {
             return abort(error);
         }
-        for &(shard, epoch) in &commit.lock_epochs {
+        for &(shard, epoch) in commit.lock_epochs {
             if epoch != Epoch::NO_GRANT && self.layout.shards[shard.to_index()].epoch != epoch {
-                if commit.validation_set.as_ref().is_some_and(|validation_set| validation_set.can_renew_epochs) {
+                if head.can_renew_epochs {
                     return ValidationOutcome::Reply(Err(error!(
                         StaleEpoch,
                         "epoch {epoch} of shard {shard} has ended"
@@ -243,31 +238,24 @@ impl ControlState {
                 return abort(error!(SerializationFailure, "locks were lost: the owner of shard {shard} changed"));
             }
         }
-        if let Some(predecessor) = commit.predecessor.filter(|&predecessor| !self.has_committed(predecessor)) {
+        if let Some(predecessor) = head.predecessor.filter(|&predecessor| !self.has_committed(predecessor)) {
             return abort(error!(SerializationFailure, "the preceding transaction {predecessor} has not committed"));
         }
-        if !commit
-            .validation_set
-            .iter()
-            .flat_map(|validation_set| &validation_set.reservations)
-            .all(|&id| self.is_undecided(id))
-        {
+        if !commit.reservations.iter().all(|&holder| self.is_undecided(holder)) {
             return abort(error!(SerializationFailure, "{}", crate::validation_set::REVOKED_RESERVATION_MESSAGE));
         }
-        let session = &self.sessions[&commit.transaction.session];
-        let catalog_lsn = commit.validation_set.as_ref().and_then(|validation_set| validation_set.catalog_lsn);
-        if catalog_lsn.is_some_and(|lsn| lsn < session.missed_change_lsn) {
+        if head.catalog_lsn.is_some_and(|lsn| lsn < session.missed_change_lsn) {
             let Session { client_name, missed_change_lsn, .. } = session;
             return abort(error!(
                 SerializationFailure,
                 "{client_name} missed a schema change or table lock at LSN {missed_change_lsn} during the transaction"
             ));
         }
-        for table in &commit.tables {
+        for table in commit.tables {
             let is_created =
                 |change: &CatalogChange| matches!(change, CatalogChange::PutTable(put) if put.id == *table);
             let is_current = match self.tables.get(table) {
-                Some(descriptor) => descriptor.version <= commit.schema_lsn,
+                Some(descriptor) => descriptor.version <= head.schema_lsn,
                 None => commit.catalog_changes.iter().any(is_created),
             };
             if !is_current {
@@ -277,20 +265,25 @@ impl ControlState {
         if let Some(error) = commit.catalog_changes.iter().find_map(|change| self.check_precondition(change)) {
             return abort(error);
         }
-        if let Err(error) = self.check_descriptor_bytes(commit).and_then(|()| self.check_job_changes(commit)) {
+        if let Err(error) =
+            self.check_descriptor_bytes(commit.catalog_changes).and_then(|()| self.check_job_changes(commit))
+        {
             return abort(error);
         }
-        let logged_count = self.get_intent_count(commit.transaction);
-        if logged_count != commit.intent_count {
-            return abort(error!(Internal, "commit names {} intents, the log has {logged_count}", commit.intent_count));
+        let logged_count = self.get_intent_count(head.transaction);
+        if logged_count != head.intent_count {
+            return abort(error!(Internal, "commit names {} intents, the log has {logged_count}", head.intent_count));
         }
         ValidationOutcome::Append
     }
 
     /// A commit that does not increase the total passes, so that tables can always be dropped.
-    fn check_descriptor_bytes(&self, commit: &Commit) -> Result<()> {
+    fn check_descriptor_bytes(&self, changes: &[CatalogChange]) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
         let mut changed_bytes = BTreeMap::new();
-        for change in &commit.catalog_changes {
+        for change in changes {
             match change {
                 CatalogChange::PutTable(table) => {
                     let old_columns = self.tables.get(&table.id).map_or(&[][..], |old_table| &old_table.columns);
@@ -332,7 +325,15 @@ impl ControlState {
 
     /// Returns whether a commit of `transaction` could still be appended.
     pub fn is_undecided(&self, transaction: TransactionId) -> bool {
-        self.validate_transaction(transaction, || ValidationOutcome::Append) == ValidationOutcome::Append
+        matches!(self.validate_transaction(transaction, || ValidationOutcome::Append), ValidationOutcome::Append)
+    }
+
+    /// Brings the slots of `transactions`, which should be of one session, into the CPU's cache.
+    pub fn prefetch_outcomes(&self, transactions: impl Iterator<Item = TransactionId>) {
+        let mut transactions = transactions.peekable();
+        let Some(session) = transactions.peek().and_then(|first| self.sessions.get(&first.session)) else { return };
+        let outcomes = transactions.filter_map(|transaction| session.get_outcome(transaction.slot));
+        std::hint::black_box(outcomes.fold(0, |bits, outcome| bits ^ outcome.sequence));
     }
 
     /// Also returns false if the outcome is no longer known.
@@ -496,10 +497,19 @@ impl ControlState {
         None
     }
 
+    /// Applies a commit without catalog changes at `lsn`. Its tables must also be passed to [`Self::record_table_write`].
+    pub fn apply_commit_outcome(&mut self, lsn: Lsn, transaction: TransactionId, unix_us: u64) {
+        (self.lsn, self.commit_lsn, self.commit_unix_us) = (lsn, lsn, unix_us);
+        self.decide_transaction(transaction, Ok(lsn));
+    }
+
+    pub fn record_table_write(&mut self, table: TableId, lsn: Lsn) {
+        self.write_lsns.insert(table, lsn);
+    }
+
     fn apply_commit(&mut self, commit: &Commit) {
-        (self.commit_lsn, self.commit_unix_us) = (self.lsn, commit.unix_us);
-        self.decide_transaction(commit.transaction, Ok(self.lsn));
-        self.write_lsns.extend(commit.tables.iter().map(|&table| (table, self.lsn)));
+        self.apply_commit_outcome(self.lsn, commit.transaction, commit.unix_us);
+        commit.tables.iter().for_each(|&table| self.record_table_write(table, self.lsn));
         for change in &commit.catalog_changes {
             match change {
                 CatalogChange::PutTable(table) => self.put_table(table.clone()),
@@ -585,6 +595,27 @@ impl ControlState {
             let commit_bits = earlier_bits.unwrap_or(0) | u64::from(result.is_ok());
             session.outcomes[slot as usize] = Some(SlotOutcome { sequence, result, commit_bits });
         }
+    }
+}
+
+/// Calls `validate_record` if `transaction` is undecided.
+#[inline]
+fn validate_slot(
+    session: &Session,
+    transaction: TransactionId,
+    validate_record: impl FnOnce() -> ValidationOutcome,
+) -> ValidationOutcome {
+    match session.get_outcome(transaction.slot) {
+        None if transaction.slot >= MAX_SLOT_COUNT => ValidationOutcome::Reply(Err(error!(
+            LimitExceeded,
+            "a session runs at most {MAX_SLOT_COUNT} transactions at once"
+        ))),
+        Some(outcome) if outcome.sequence == transaction.sequence => ValidationOutcome::Reply(outcome.result.clone()),
+        Some(outcome) if outcome.sequence > transaction.sequence => ValidationOutcome::Reply(Err(error!(
+            OutcomeUnknown,
+            "transaction {transaction} was superseded in its slot"
+        ))),
+        _ => validate_record(),
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Lsn, Replaced, Result, RowReader, Value, Write, WriteBatch, WriteBatchBuilder, error};
+use crate::{Lsn, Replaced, Result, RowReader, TableId, Value, Write, WriteBatch, WriteBatchBuilder, error};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ColumnChange {
@@ -33,22 +33,26 @@ impl Increment {
 
     /// Returns `writes` with this increment applied to `base_row`, which was committed at `base_lsn`.
     pub fn rebase_write(&self, writes: &WriteBatch, base_lsn: Lsn, base_row: &[u8]) -> Result<WriteBatch> {
-        let mut builder = WriteBatchBuilder::with_capacity(writes.as_bytes().len() + 16);
-        for (index, write) in (0..).zip(writes.iter()) {
-            if index != self.write_index {
-                builder.push(write);
-                continue;
-            }
-            let row = write.row.and_then(|row| self.apply_changes(base_row, row)).ok_or_else(|| {
-                error!(SerializationFailure, "an increment in table {} meets a null or exceeds its bounds", write.table)
-            })?;
-            builder.push(Write { replaced: Replaced::Version(base_lsn), row: Some(&row), ..write });
-        }
-        Ok(builder.finish())
+        let mut row = Vec::with_capacity(base_row.len() + 16);
+        let write = self.get_write(writes)?;
+        self.rebase_row(write.table, write.row, base_row, &mut row)?;
+        Ok(replace_rows(writes, |index| (index == self.write_index).then_some((base_lsn, &row[..]))))
     }
 
-    fn apply_changes(&self, base_row: &[u8], written_row: &[u8]) -> Option<Vec<u8>> {
-        let mut row = Vec::with_capacity(base_row.len() + 16);
+    /// Appends to `row` the result of this increment of `base_row`. The transaction wrote `written_row` to `table`.
+    pub fn rebase_row(
+        &self,
+        table: TableId,
+        written_row: Option<&[u8]>,
+        base_row: &[u8],
+        row: &mut Vec<u8>,
+    ) -> Result<()> {
+        written_row.and_then(|written_row| self.apply_changes(base_row, written_row, row)).ok_or_else(|| {
+            error!(SerializationFailure, "an increment in table {table} meets a null or exceeds its bounds")
+        })
+    }
+
+    fn apply_changes(&self, base_row: &[u8], written_row: &[u8], row: &mut Vec<u8>) -> Option<()> {
         let mut changes = self.changes.iter().peekable();
         for (position, base_value) in RowReader::new(base_row).enumerate() {
             let change = changes.next_if(|change| usize::from(change.0) == position);
@@ -60,16 +64,28 @@ impl Increment {
                 }
                 (Some(ColumnChange::Add { .. }), _) => return None,
             };
-            value.encode(&mut row);
+            value.encode(row);
         }
-        changes.next().is_none().then_some(row)
+        changes.next().is_none().then_some(())
     }
+}
+
+/// `find_row` maps the index of a write to the version that it replaces instead, and to its new row.
+pub fn replace_rows<'a>(writes: &WriteBatch, find_row: impl Fn(u32) -> Option<(Lsn, &'a [u8])>) -> WriteBatch {
+    let mut builder = WriteBatchBuilder::with_capacity(writes.as_bytes().len() + 16);
+    for (index, write) in (0..).zip(writes.iter()) {
+        builder.push(match find_row(index) {
+            Some((base_lsn, row)) => Write { replaced: Replaced::Version(base_lsn), row: Some(row), ..write },
+            None => write,
+        });
+    }
+    builder.finish()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{RowBuilder, TableId};
+    use crate::RowBuilder;
 
     fn build_writes(base_lsn: u64, values: &[Value<'_>]) -> WriteBatch {
         let row = values.iter().fold(&mut RowBuilder::new(), |builder, &value| builder.push(value)).to_bytes();

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::ValidationOutcome;
 use crate::record::{CatalogChange, Lease, LeaseHolder};
 use crate::validation_set::REVOKED_RESERVATION_MESSAGE;
-use crate::{Commit, ControlState, JobId, Lsn, Result, TableId, TransactionId, error};
+use crate::{Commit, CommitSummary, ControlState, JobId, Lsn, Result, TableId, TransactionId, error};
 
 /// Every manifest delta has a copy of each job's state.
 const MAX_JOB_COUNT: usize = 64;
@@ -176,16 +176,16 @@ impl BulkState {
     }
 }
 
-impl Commit {
-    fn iter_job_changes(&self) -> impl Iterator<Item = &JobChange> {
-        self.catalog_changes.iter().filter_map(|change| match change {
-            CatalogChange::Job(change) => Some(change),
-            _ => None,
-        })
-    }
+fn iter_job_changes(changes: &[CatalogChange]) -> impl Iterator<Item = &JobChange> {
+    changes.iter().filter_map(|change| match change {
+        CatalogChange::Job(change) => Some(change),
+        _ => None,
+    })
+}
 
+impl Commit {
     pub fn get_job_change(&self) -> Option<&JobChange> {
-        self.iter_job_changes().next()
+        iter_job_changes(&self.catalog_changes).next()
     }
 
     pub fn attaches_files(&self) -> bool {
@@ -194,22 +194,23 @@ impl Commit {
 }
 
 impl ControlState {
-    pub(crate) fn check_job_changes(&self, commit: &Commit) -> Result<()> {
-        if commit.iter_job_changes().count() > 1 {
+    pub(crate) fn check_job_changes(&self, commit: &CommitSummary<'_>) -> Result<()> {
+        let mut job_changes = iter_job_changes(commit.catalog_changes);
+        let job_change = job_changes.next();
+        if job_changes.next().is_some() {
             return Err(error!(Internal, "the commit has several job changes"));
         }
-        let reservation_lsn = commit.validation_set.as_ref().and_then(|validation_set| validation_set.reservation_lsn);
         let mut attachments = commit.tables.iter().filter_map(|table| self.bulk.attachments.get(table));
-        if reservation_lsn.is_some_and(|lsn| attachments.any(|lsns| lsns.start > lsn)) {
+        if commit.head.reservation_lsn.is_some_and(|lsn| attachments.any(|lsns| lsns.start > lsn)) {
             return Err(error!(SerializationFailure, "{REVOKED_RESERVATION_MESSAGE}"));
         }
-        if let Some(&JobChange::Abort(job)) = commit.get_job_change()
+        if let Some(&JobChange::Abort(job)) = job_change
             && commit.catalog_changes.len() > 1
         {
             self.bulk.require_job(job)?;
         }
-        let named_count = commit.get_job_change().map_or(Ok(0), |change| self.check_job_change(change))?;
-        match self.bulk.get_transfer(commit.transaction) {
+        let named_count = job_change.map_or(Ok(0), |change| self.check_job_change(change))?;
+        match self.bulk.get_transfer(commit.head.transaction) {
             FileTransfer { block_count, remaining_bytes: 0, .. } if block_count == named_count => Ok(()),
             transfer => Err(error!(Internal, "the commit names {named_count} blocks, and the log has {transfer:?}")),
         }

@@ -91,7 +91,6 @@ impl Record {
     /// Returns the lowest cluster version in which the leader may append the record.
     pub fn get_required_version(&self) -> u32 {
         match self {
-            Self::Commit(commit) if commit.get_job_change().is_some() => 4,
             Self::Commit(commit) => commit.get_required_version(),
             Self::Intent(intent) if !intent.changes.is_empty() => 4,
             Self::Intent(_)
@@ -179,7 +178,10 @@ impl Attachment {
 }
 
 impl Commit {
-    fn get_required_version(&self) -> u32 {
+    pub(crate) fn get_required_version(&self) -> u32 {
+        if self.get_job_change().is_some() {
+            return 4;
+        }
         let get_version = |attachment: &Attachment| match attachment {
             Attachment::Notification { .. } | Attachment::Changes(_) => 4,
         };

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::select;
-use waterline_log::node::Attempt;
+use waterline_log::node::{Attempt, Submissions};
 use waterline_protocol::log::ChangeMembership;
 use waterline_types::{ClusterId, NodeName, Record};
 
@@ -96,11 +96,9 @@ impl Cluster {
             for process in self.log_processes.values().filter(|_| self.is_log_replaced()) {
                 let (node, record) =
                     (&mut process.borrow_mut().node, Record::OpenSession { client_name: "probe".into() });
-                node.submit(
-                    Box::new(|result| assert!(result.is_err(), "replaced log commits")),
-                    record,
-                    Attempt::First,
-                );
+                let callback =
+                    Box::new(|result: waterline_types::Result<_>| assert!(result.is_err(), "replaced log commits"));
+                node.submit_block(Submissions::from_record(callback, record, Attempt::First));
                 node.request_read(Box::new(|result| assert!(result.is_err(), "replaced log gives a read position")));
             }
         }

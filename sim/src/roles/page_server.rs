@@ -60,7 +60,7 @@ pub fn start_page_server(host: Host, mut inbox: Inbox, layer_directory: Rc<TempD
         while let Some((request, responder)) = inbox.next().await {
             let Request::Connect(stream) = request else { unreachable!("only clients call a page server") };
             let server = server.clone();
-            host.accept_connection(stream, responder, move |request| server.borrow_mut().receive_request(request));
+            host.accept_connection(stream, responder, move |request, _| server.borrow_mut().receive_request(request));
         }
     });
 }

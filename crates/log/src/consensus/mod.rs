@@ -297,8 +297,14 @@ impl Consensus {
 
     /// Appends an entry and returns its index. Requires [`Self::can_propose`].
     pub fn propose(&mut self, payload: Bytes) -> u64 {
+        self.propose_entries([payload])
+    }
+
+    /// The entries share a message and a sync. Returns the index of the last.
+    pub fn propose_entries(&mut self, payloads: impl IntoIterator<Item = Bytes>) -> u64 {
         assert!(self.is_leader(), "only a leader proposes");
-        let is_appended = self.raft.append_entry(&mut [eraftpb::Entry { data: payload, ..Default::default() }]);
+        let entries = payloads.into_iter().map(|data| eraftpb::Entry { data, ..Default::default() });
+        let is_appended = self.raft.append_entry(&mut entries.collect::<Vec<_>>());
         assert!(is_appended, "the library has no limit on uncommitted entries");
         self.raft.bcast_append();
         self.collect_raft_output();

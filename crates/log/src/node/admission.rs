@@ -14,6 +14,7 @@ use waterline_types::job::FileBlock;
 use waterline_types::record::Attachment;
 use waterline_types::{ControlState, Error, NodeName, Record, Result, SequenceId, error};
 
+use super::commit_block::{RecordHandle, RecordSummary};
 use super::file_admission::FileAdmission;
 use super::sequencer::MAX_DELAY_TICKS;
 use super::{Attempt, DiskBudget};
@@ -270,15 +271,15 @@ impl Admission {
         self.files.decide_block(state, block, self.bulk_free_bytes, &self.tiering_delay)
     }
 
-    /// `byte_count` is the encoded size of the appended `record`.
-    pub fn charge_record(&mut self, record: &Record, byte_count: usize) {
-        match get_metered_write(record) {
+    pub fn charge_record(&mut self, record: &RecordHandle) {
+        let RecordSummary { byte_count, metered, .. } = *record.get_summary();
+        match metered {
             Some(write) => {
                 self.allowance_bytes -= if write.class == WriteClass::Short { byte_count as i64 } else { 0 };
                 self.bulk_allowance_bytes -= byte_count as i64;
                 self.is_refusing = false;
             }
-            None if matches!(record, Record::FileBlock(_)) => self.files.charge_block(byte_count),
+            None if matches!(record.get_record(), Record::FileBlock(_)) => self.files.charge_block(byte_count),
             None => return,
         }
         self.free_bytes = self.free_bytes.saturating_sub(byte_count as u64);

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use waterline_types::{Commit, ControlState, Record, TransactionId};
+use waterline_types::{ControlState, Record, TransactionId};
 
-use super::Attempt;
+use super::commit_block::RecordHandle;
 use crate::consensus::TICK_MS;
 
 /// After this many ticks the commit is validated anyway, and fails unless its predecessor has committed.
@@ -15,8 +15,7 @@ const MAX_HOLD_TICKS: u64 = 500 / TICK_MS;
 
 pub(super) struct Submission<S> {
     pub token: S,
-    pub record: Record,
-    pub attempt: Attempt,
+    pub record: RecordHandle,
 }
 
 pub(super) struct Dependents<S> {
@@ -31,8 +30,7 @@ impl<S> Dependents<S> {
 
     /// Returns `submission` unless it now waits for its predecessor.
     pub fn hold_if_early(&mut self, submission: Submission<S>, state: &ControlState) -> Option<Submission<S>> {
-        if let Record::Commit(commit) = &submission.record
-            && let Some(predecessor) = commit.predecessor
+        if let Some(predecessor) = submission.record.get_commit_head().and_then(|head| head.predecessor)
             && state.is_undecided(predecessor)
             && !self.held.contains_key(&predecessor)
         {
@@ -43,9 +41,11 @@ impl<S> Dependents<S> {
     }
 
     /// Returns the commit that waits for the transaction that `record` ends.
-    pub fn take_successor(&mut self, record: &Record) -> Option<Submission<S>> {
-        let (Record::Commit(Commit { transaction, .. }) | Record::Abort { transaction, .. }) = record else {
-            return None;
+    pub fn take_successor(&mut self, record: &RecordHandle) -> Option<Submission<S>> {
+        let transaction = match record.get_commit_head() {
+            Some(head) => &head.transaction,
+            None if let Record::Abort { transaction, .. } = record.get_record() => transaction,
+            None => return None,
         };
         self.held.remove(transaction).map(|(_, submission)| submission)
     }

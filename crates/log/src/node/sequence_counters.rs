@@ -13,10 +13,11 @@ use waterline_protocol::sequence::{
 };
 use waterline_types::control::get_sequence_range;
 use waterline_types::record::{CatalogChange, SequenceState};
-use waterline_types::{Commit, ControlState, Lsn, Record, Result, SequenceId, error};
+use waterline_types::{ControlState, Lsn, Record, Result, SequenceId, error};
 
+use super::commit_block::RecordHandle;
 use super::sequencer::Sequencer;
-use super::{Attempt, Leadership, LogNode};
+use super::{Leadership, LogNode};
 use crate::consensus::TICK_MS;
 
 /// A reservation is sized to last this long. Its unused values are skipped when the leader changes.
@@ -85,8 +86,8 @@ impl SequenceCounters {
     }
 
     /// Fails if a `RequireSequenceState` of `commit` does not hold.
-    pub fn check_preconditions(&self, commit: &Commit, control: &ControlState) -> Result<()> {
-        for change in &commit.catalog_changes {
+    pub fn check_preconditions(&self, changes: &[CatalogChange], control: &ControlState) -> Result<()> {
+        for change in changes {
             let &CatalogChange::RequireSequenceState(sequence, state) = change else { continue };
             let is_unused = match self.get_current_counter(sequence, control) {
                 Some(counter) => counter.state == state,
@@ -136,9 +137,9 @@ impl<S> Sequencer<S> {
                 });
                 let extra_count = extra_count.min(definition.get_max_preallocated_count().into()) as u32;
                 let value_count = (range.count - reserved_count as u32).max(extra_count);
-                let record = Record::AllocateSequence { sequence, definition, count: value_count };
-                self.check_capacity(&record, Attempt::First)?;
-                let lsn = self.append(record)?.lsn;
+                let record = RecordHandle::new(Record::AllocateSequence { sequence, definition, count: value_count });
+                self.check_capacity(&record)?;
+                let lsn = self.append_record(record)?.lsn;
                 Reservation { lsn, state: self.state.sequences[&sequence], value_count, tick }
             }
         };

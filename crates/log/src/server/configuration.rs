@@ -13,7 +13,9 @@ use crate::storage::StorageOptions;
 
 const MAX_CACHE_BYTES: u64 = 64 << 20;
 /// Compression would be half of the driver's work. Below this size it takes less time than a change of thread.
-const MAX_INLINE_BATCH_BYTES: usize = 16 << 10;
+const MAX_INLINE_ENTRY_BYTES: usize = 16 << 10;
+/// Compressing this many commits by column takes 1.5 ms. Half as many take 4% more bytes each.
+const MAX_ENTRY_RECORD_COUNT: usize = 384;
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> NodeOptions {
@@ -27,7 +29,8 @@ pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> N
         },
         disk_budget: DiskBudget(disk_budget.as_u64()),
         coordinator: build_coordinator_options(config),
-        max_inline_batch_bytes: MAX_INLINE_BATCH_BYTES,
+        max_inline_entry_bytes: MAX_INLINE_ENTRY_BYTES,
+        max_entry_record_count: MAX_ENTRY_RECORD_COUNT,
     }
 }
 

@@ -14,6 +14,7 @@ use waterline_types::record::SingletonRole;
 use waterline_types::{ControlState, ErrorKind, Lsn, Record, Result, error};
 
 use crate::consensus::{EntrySource, RecoveredLog};
+use crate::control_section::get_batch;
 use crate::entry::Payload;
 
 const MAX_READ_BYTES: usize = 1 << 20;
@@ -67,7 +68,7 @@ fn read_summary(recovered: &RecoveredLog, source: &dyn EntrySource) -> Result<Op
         for entry in source.read_entries(next_index, recovered.last_index + 1, MAX_READ_BYTES)? {
             next_index = entry.index + 1;
             let Payload::Batch(header) = Payload::decode(&entry.payload)? else { continue };
-            decode_batch(&entry.payload, |lsn, record| match record {
+            decode_batch(&get_batch(&entry.payload)?, |lsn, record| match record {
                 Record::Activate { .. } => summary.activations.push((lsn, record)),
                 Record::Watermark(watermark) => summary.logged_watermark = watermark.lsn,
                 Record::AssignClusterId(_) => has_id = true,

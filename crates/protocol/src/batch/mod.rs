@@ -24,7 +24,6 @@ const MIN_SAVING_DIVISOR: usize = 8;
 /// No LZ4 block expands by more than this factor.
 const MAX_LZ4_RATIO: usize = 255;
 const MAX_HEADER_BYTES: usize = 48;
-const MAX_RESERVED_BYTES: usize = 2 << 20;
 
 /// The first byte of a batch. Other kinds of log entry use other values.
 const TAG_VERSIONED: u8 = 5;
@@ -60,7 +59,7 @@ pub enum Compression {
 pub struct BatchHeader {
     /// The format of the records, up to any [`Record::RaiseClusterVersion`]. The header is the same in later formats.
     pub version: u32,
-    commit_unix_us: u64,
+    pub commit_unix_us: u64,
     tag: u8,
     /// The batch covers `(after, after + lsn_count]`.
     pub after: Lsn,
@@ -132,12 +131,11 @@ pub fn decode_batch(batch: &[u8], mut visit: impl FnMut(Lsn, Record)) -> Result<
     Ok(header)
 }
 
-/// Builds consecutive batches.
+/// Builds one batch.
 #[derive(Debug)]
 pub struct BatchEncoder {
-    /// The version at the start of the current batch, and after its last record.
-    start_version: ClusterVersion,
-    end_version: ClusterVersion,
+    /// The version at the start of the batch.
+    version: ClusterVersion,
     after: Lsn,
     last_lsn: Lsn,
     body: Vec<u8>,
@@ -147,15 +145,11 @@ pub struct BatchEncoder {
 
 impl BatchEncoder {
     pub fn new(after: Lsn, version: ClusterVersion) -> Self {
-        Self {
-            start_version: version,
-            end_version: version,
-            after,
-            last_lsn: after,
-            body: Vec::new(),
-            record_sizes: Vec::new(),
-            commit_count: 0,
-        }
+        Self { version, after, last_lsn: after, body: Vec::new(), record_sizes: Vec::new(), commit_count: 0 }
+    }
+
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.body.reserve(byte_count);
     }
 
     /// Appends `record` and returns its encoded size. `lsn` must increase.
@@ -163,31 +157,23 @@ impl BatchEncoder {
         let (previous_size, skipped_count) = (self.body.len(), lsn.0 - self.last_lsn.0 - 1);
         postcard::to_io(&(skipped_count, record), &mut self.body).expect("encoding into a vector cannot fail");
         self.last_lsn = lsn;
-        if let Record::RaiseClusterVersion(version) = record {
-            self.end_version = self.end_version.max(*version);
-        }
         let size = self.body.len() - previous_size;
         self.record_sizes.push(size);
         self.commit_count += usize::from(matches!(record, Record::Commit(_)));
         size
     }
 
-    /// Returns the batch, which covers the log through `through_lsn`, and starts the next.
-    pub fn finish_batch(&mut self, through_lsn: Lsn, commit_unix_us: u64) -> PlainBatch {
-        let next_body = Vec::with_capacity((2 * self.body.len()).min(MAX_RESERVED_BYTES));
-        let (after, body) = (self.after, std::mem::replace(&mut self.body, next_body));
-        (self.after, self.last_lsn) = (through_lsn, through_lsn);
-        let version = std::mem::replace(&mut self.start_version, self.end_version).0;
+    /// Returns the batch, which covers the log through `through_lsn`.
+    pub fn finish_batch(self, through_lsn: Lsn, commit_unix_us: u64) -> PlainBatch {
+        let Self { version, after, body, record_sizes, commit_count, .. } = self;
         let header = BatchHeader {
-            version,
+            version: version.0,
             commit_unix_us,
             tag: TAG_PLAIN,
             after,
             lsn_count: through_lsn.0 - after.0,
             body_bytes: body.len(),
         };
-        let (record_sizes, commit_count) =
-            (std::mem::take(&mut self.record_sizes), std::mem::take(&mut self.commit_count));
         PlainBatch { header, body: body.into(), record_sizes, commit_count }
     }
 }
@@ -202,10 +188,6 @@ pub struct PlainBatch {
 }
 
 impl PlainBatch {
-    pub fn get_byte_count(&self) -> usize {
-        self.body.len()
-    }
-
     fn compress_densely(&self, compression: Compression) -> (u8, Vec<u8>) {
         if compression == Compression::Transposed
             && self.commit_count >= MIN_TRANSPOSED_COMMIT_COUNT
@@ -218,6 +200,11 @@ impl PlainBatch {
     }
 
     pub fn compress(self, compression: Compression) -> Bytes {
+        self.append_compressed(compression, Vec::new())
+    }
+
+    /// Returns `output`, followed by the batch.
+    pub fn append_compressed(self, compression: Compression, mut output: Vec<u8>) -> Bytes {
         let body_bytes = self.body.len();
         let compressed = COMPRESSED_SIZES.contains(&body_bytes).then(|| match compression {
             Compression::Dense | Compression::Transposed if body_bytes >= MIN_ZSTD_BYTES => {
@@ -231,9 +218,9 @@ impl PlainBatch {
             }
             _ => (TAG_PLAIN, &self.body[..]),
         };
-        let mut batch = Vec::with_capacity(MAX_HEADER_BYTES + stored_body.len());
-        BatchHeader { tag, ..self.header }.encode(&mut batch);
-        batch.extend_from_slice(stored_body);
-        batch.into()
+        output.reserve_exact(MAX_HEADER_BYTES + stored_body.len());
+        BatchHeader { tag, ..self.header }.encode(&mut output);
+        output.extend_from_slice(stored_body);
+        output.into()
     }
 }

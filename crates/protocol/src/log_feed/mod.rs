@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::time::Instant;
-use waterline_types::{Lsn, Result, error};
+use waterline_types::{Lsn, Record, Result, error};
 
 use self::follower_monitor::FollowerMonitor;
 use crate::LogClient;
-use crate::batch::decode_batch;
+use crate::batch::{BatchHeader, decode_batch};
 use crate::log::{FeedFilter, Fetch, FetchReply, LogRequest, MAX_FETCH_IDLE_TIME, RecordBatch};
 use crate::log_client::{MAX_CONNECTION_TIMEOUT, RETRY_INTERVAL};
 use crate::transport::{Peer, ReplyStream};
@@ -22,6 +23,10 @@ const FETCH_TIMEOUT: Duration = MAX_FETCH_IDLE_TIME.saturating_add(Duration::fro
 const MAX_FETCH_BYTES: u32 = 8 * 1024 * 1024;
 /// Replies that have already arrived join a batch until it has this many plain bytes.
 const FULL_BATCH_BYTES: usize = 256 * 1024;
+/// Batches of this plain size that arrive together are decoded in parallel.
+const MIN_PARALLEL_BYTES: usize = 16 * 1024;
+/// Bounds the threads of one reader.
+const MAX_DECODING_THREAD_COUNT: usize = 4;
 const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct LogFeed {
@@ -138,8 +143,18 @@ impl LogFeed {
             let mut final_error = None;
             for node_index in self.list_candidates() {
                 self.node_index = Some(node_index);
-                match tokio::time::timeout(timeout, self.receive_batch(node_index)).await {
-                    Ok(Ok(batch)) => return Ok(batch),
+                match tokio::time::timeout(timeout, self.receive_replies(node_index)).await {
+                    // Decoding does not count toward the node's timeout.
+                    Ok(Ok((batches, committed_lsn))) => {
+                        let replies = self.replies.take();
+                        match decode_batches(self.request.after, batches).await {
+                            Ok((records, through_lsn)) => {
+                                (self.request.after, self.replies) = (through_lsn, replies);
+                                return Ok(RecordBatch { records, through_lsn, committed_lsn });
+                            }
+                            Err(error) => final_error = (!error.is_retryable()).then_some(error).or(final_error),
+                        }
+                    }
                     Ok(Err(error)) if !error.is_retryable() => final_error = Some(error),
                     Ok(Err(_)) => {}
                     Err(_) => {
@@ -157,8 +172,8 @@ impl LogFeed {
         }
     }
 
-    /// After an error or a cancellation, the next call sends a new request.
-    async fn receive_batch(&mut self, node_index: usize) -> Result<RecordBatch> {
+    /// Also returns the node's committed position. After an error or a cancellation, the next call sends a new request.
+    async fn receive_replies(&mut self, node_index: usize) -> Result<(Vec<(BatchHeader, Bytes)>, Lsn)> {
         let peer = self.peers.entry(node_index).or_insert_with(|| self.client.directory.create_peer(node_index));
         let mut replies = match self.replies.take() {
             Some(replies) => replies,
@@ -171,36 +186,88 @@ impl LogFeed {
             None => peer.call_stream(&self.request)?,
         };
         let mut reply = replies.receive_reply().await?;
-        let mut batch = RecordBatch { records: Vec::new(), through_lsn: self.request.after, committed_lsn: Lsn::ZERO };
-        let mut byte_count = append_reply(&mut batch, &reply)?;
-        while !reply.is_last
-            && byte_count < FULL_BATCH_BYTES
-            && let Some(next_reply) = replies.try_receive_reply()?
-        {
+        let (mut encoded_batches, mut byte_count) = (Vec::new(), 0);
+        loop {
+            for encoded_batch in std::mem::take(&mut reply.batches) {
+                let header = BatchHeader::decode(&encoded_batch)?.0;
+                byte_count += header.body_bytes;
+                encoded_batches.push((header, encoded_batch));
+            }
+            let takes_next_reply = !reply.is_last && byte_count < FULL_BATCH_BYTES;
+            let Some(next_reply) = takes_next_reply.then(|| replies.try_receive_reply()).transpose()?.flatten() else {
+                break;
+            };
             reply = next_reply;
-            byte_count += append_reply(&mut batch, &reply)?;
         }
-        (self.request.after, self.replies) = (batch.through_lsn, (!reply.is_last).then_some(replies));
-        Ok(batch)
+        self.replies = (!reply.is_last).then_some(replies);
+        Ok((encoded_batches, reply.committed_lsn))
     }
 }
 
-/// Returns the plain size of the reply's records.
-fn append_reply(batch: &mut RecordBatch, reply: &FetchReply) -> Result<usize> {
-    batch.committed_lsn = reply.committed_lsn;
-    let mut byte_count = 0;
-    for encoded_batch in &reply.batches {
-        let after = batch.through_lsn;
-        let header = decode_batch(encoded_batch, |lsn, record| {
-            if lsn > after {
-                batch.records.push((lsn, record));
-            }
-        })?;
-        if header.after > after {
-            return Err(error!(Corrupt, "a log node skipped the records above LSN {after}"));
+/// Returns the records above `after`, and the position through which `batches` cover the log.
+async fn decode_batches(after: Lsn, batches: Vec<(BatchHeader, Bytes)>) -> Result<(Vec<(Lsn, Record)>, Lsn)> {
+    let large_count = batches.iter().filter(|(header, _)| header.body_bytes >= MIN_PARALLEL_BYTES).count();
+    let mut through_lsn = after;
+    let mut pending_batches = Vec::with_capacity(batches.len());
+    for (header, batch) in batches {
+        if header.after > through_lsn {
+            return Err(error!(Corrupt, "a log node skipped the records above LSN {through_lsn}"));
         }
-        batch.through_lsn = after.max(header.get_through_lsn());
-        byte_count += header.body_bytes;
+        pending_batches.push((through_lsn, batch));
+        through_lsn = through_lsn.max(header.get_through_lsn());
     }
-    Ok(byte_count)
+    let group_size = pending_batches.len().div_ceil(large_count.clamp(1, MAX_DECODING_THREAD_COUNT)).max(1);
+    let mut groups = pending_batches.chunks(group_size);
+    let first_group = groups.next().unwrap_or_default();
+    let spawn_decoding = |group: Vec<_>| tokio::task::spawn_blocking(move || decode_group(&group));
+    let tasks: Vec<_> = groups.map(<[_]>::to_vec).map(spawn_decoding).collect();
+    let mut records = decode_group(first_group)?;
+    for task in tasks {
+        records.append(&mut task.await.map_err(|cause| error!(Unavailable, "{cause}"))??);
+    }
+    Ok((records, through_lsn))
+}
+
+/// Returns each batch's records above its position.
+fn decode_group(batches: &[(Lsn, Bytes)]) -> Result<Vec<(Lsn, Record)>> {
+    let mut records = Vec::new();
+    for (after, batch) in batches {
+        decode_batch(batch, |lsn, record| records.extend((lsn > *after).then_some((lsn, record))))?;
+    }
+    Ok(records)
+}
+
+#[cfg(test)]
+mod tests {
+    use waterline_types::{ClusterVersion, ErrorKind};
+
+    use super::*;
+    use crate::batch::{BatchEncoder, Compression};
+
+    fn build_record(lsn: u64) -> Record {
+        Record::OpenSession { client_name: lsn.to_string().repeat(MIN_PARALLEL_BYTES / 2) }
+    }
+
+    fn build_batch(after: u64) -> (BatchHeader, Bytes) {
+        let mut encoder = BatchEncoder::new(Lsn(after), ClusterVersion::FIRST);
+        (after + 1..=after + 2).for_each(|lsn| _ = encoder.push_record(Lsn(lsn), &build_record(lsn)));
+        let batch = encoder.finish_batch(Lsn(after + 2), 0).compress(Compression::Fast);
+        (BatchHeader::decode(&batch).unwrap().0, batch)
+    }
+
+    #[tokio::test]
+    async fn batches_that_are_decoded_in_parallel_keep_their_order() {
+        for batch_count in 0..=2 * MAX_DECODING_THREAD_COUNT as u64 + 1 {
+            let batches = (0..batch_count).map(|index| build_batch(2 * index)).collect();
+            let (records, through_lsn) = decode_batches(Lsn(1), batches).await.unwrap();
+            assert_eq!(through_lsn, Lsn((2 * batch_count).max(1)));
+            assert!(records.into_iter().eq((2..=through_lsn.0).map(|lsn| (Lsn(lsn), build_record(lsn)))));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_gap_between_batches_is_an_error() {
+        let result = decode_batches(Lsn::ZERO, vec![build_batch(0), build_batch(3)]).await;
+        assert_eq!(result.err().map(|error| error.kind), Some(ErrorKind::Corrupt));
+    }
 }

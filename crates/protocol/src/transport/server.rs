@@ -66,6 +66,23 @@ impl ReplyBatch {
     pub fn add_reply<R: Serialize>(&mut self, mut responder: Responder<R>, result: Result<R>) {
         self.0.extend(responder.inner.send(result, &[], FlushPolicy::Deferred));
     }
+
+    /// For replies that cannot exceed the size of a frame. Consecutive ones on a connection take its lock once.
+    pub fn add_small_replies<R: Serialize>(&mut self, replies: impl Iterator<Item = (Responder<R>, Result<R>)>) {
+        let mut replies = replies.filter(|(responder, _)| responder.inner.request_id != ONE_WAY_ID).peekable();
+        while let Some((responder, _)) = replies.peek() {
+            let Some(output) = responder.inner.output.upgrade() else {
+                replies.next();
+                continue;
+            };
+            output.defer_frames(std::iter::from_fn(|| {
+                let (mut responder, result) =
+                    replies.next_if(|(responder, _)| responder.inner.output.as_ptr() == Arc::as_ptr(&output))?;
+                Some((std::mem::replace(&mut responder.inner.request_id, ONE_WAY_ID), result))
+            }));
+            self.0.push(output);
+        }
+    }
 }
 
 impl Drop for ReplyBatch {
@@ -155,13 +172,26 @@ impl Listener {
     /// block: it answers at once or passes the request on.
     pub async fn serve<S: Service>(self, handler: impl Fn(S) + Send + Sync + 'static) {
         let handler = Arc::new(handler);
+        let create_handler = || {
+            let handler = handler.clone();
+            move |request, _| handler(request)
+        };
+        self.serve_connections(create_handler).await;
+    }
+
+    /// As [`Self::serve`], with a handler for each connection. Its second argument is whether the next request has
+    /// already arrived, so it can pass on together what the caller wrote together.
+    pub async fn serve_connections<S: Service, H: FnMut(S, bool) + Send + 'static>(
+        self,
+        create_handler: impl Fn() -> H,
+    ) {
         let mut connections = tokio::task::JoinSet::new();
         loop {
             match self.socket.accept().await {
                 Ok((socket, address)) => {
-                    let (transport, handler) = (self.transport.clone(), handler.clone());
+                    let (transport, handler) = (self.transport.clone(), create_handler());
                     connections.spawn(async move {
-                        let result = serve_connection(&transport, socket, &*handler).await;
+                        let result = serve_connection(&transport, socket, handler).await;
                         tracing::debug!(%address, ?result, "connection ended");
                     });
                 }
@@ -175,7 +205,11 @@ impl Listener {
     }
 }
 
-async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, handler: &impl Fn(S)) -> Result<()> {
+async fn serve_connection<S: Service>(
+    transport: &Transport,
+    socket: TcpStream,
+    handler: impl FnMut(S, bool),
+) -> Result<()> {
     let checked_id = transport.get_history();
     let (stream, reader, version) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.accept(socket, S::NAME))
         .await
@@ -186,16 +220,16 @@ async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, 
     .await
 }
 
-/// Serves one connection of [`Transport::with_connector`], as [`Listener::serve`] does.
-pub async fn serve_stream<S: Service>(stream: DuplexStream, handler: impl Fn(S)) -> Result<()> {
-    serve_frames(Box::new(stream), FrameReader::default(), get_supported_versions().max, &handler, || true).await
+/// Serves one connection of [`Transport::with_connector`], as [`Listener::serve_connections`] does.
+pub async fn serve_stream<S: Service>(stream: DuplexStream, handler: impl FnMut(S, bool)) -> Result<()> {
+    serve_frames(Box::new(stream), FrameReader::default(), get_supported_versions().max, handler, || true).await
 }
 
 async fn serve_frames<S: Service>(
     stream: Box<dyn Stream>,
     mut reader: FrameReader,
     connection_version: u32,
-    handler: &impl Fn(S),
+    mut handler: impl FnMut(S, bool),
     is_handshake_current: impl Fn() -> bool,
 ) -> Result<()> {
     let (mut input, output_stream) = tokio::io::split(stream);
@@ -209,7 +243,7 @@ async fn serve_frames<S: Service>(
             }
             let ((request_id, name_hash), payload) = postcard::take_from_bytes(&frame)?;
             let responder = UntypedResponder { output: Arc::downgrade(&output), request_id, connection_version };
-            handler(S::decode_request(name_hash, payload, responder)?);
+            handler(S::decode_request(name_hash, payload, responder)?, reader.has_buffered_frame());
         }
     };
     tokio::select! {

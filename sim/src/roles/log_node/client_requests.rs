@@ -1,21 +1,41 @@
 //! The requests of the production client. A planted fault of the client is a change to one of these messages.
 
-use waterline_log::node::Attempt;
-use waterline_protocol::log::{LogRequest, ReadQuorum, SubmitResponse};
-use waterline_protocol::transport::Responder;
-use waterline_types::Record;
+use waterline_log::node::{Attempt, Submissions};
+use waterline_protocol::log::{LogRequest, ReadQuorum};
+use waterline_types::{Lsn, Record};
 
-use super::{LogProcess, ReadCallback};
+use super::{LogProcess, ReadCallback, SubmitCallback};
 use crate::PlantedFault;
 use crate::clock::run_at_time;
 
+/// The changed keys of this many records before each subscription are checked too.
+const CHECKED_RECORD_COUNT: u64 = 50;
+
 impl LogProcess {
-    pub(super) fn handle_client_request(&mut self, request: LogRequest) {
+    /// A submission joins `submissions`, the open block of its connection.
+    pub(super) fn handle_client_request(&mut self, request: LogRequest, submissions: &mut Submissions<SubmitCallback>) {
+        let (record, attempt, responder) = match request {
+            LogRequest::Submit(request, responder) => (request.0, Attempt::Repeated, responder),
+            LogRequest::SubmitOnce(request, responder) => (request.0, Attempt::First, responder),
+            request => {
+                self.submit_block(submissions);
+                return self.answer_request(request);
+            }
+        };
+        submissions.push_record(Box::new(|result| responder.send(result)), self.plant_fault(record), attempt);
+    }
+
+    pub(super) fn submit_block(&mut self, submissions: &mut Submissions<SubmitCallback>) {
+        if submissions.get_record_count() > 1 {
+            self.host.world.model.borrow_mut().count_event("blocks of several records");
+        }
+        self.node.submit_block(std::mem::take(submissions));
+    }
+
+    fn answer_request(&mut self, request: LogRequest) {
         let world = &self.host.world;
         let node = &mut self.node;
         match request {
-            LogRequest::Submit(request, responder) => self.submit_record(request.0, Attempt::Repeated, responder),
-            LogRequest::SubmitOnce(request, responder) => self.submit_record(request.0, Attempt::First, responder),
             LogRequest::GetReadPosition(_, responder) => {
                 node.request_read(Box::new(|result| responder.send(result.map(|(state, _)| state.into()))));
             }
@@ -46,6 +66,10 @@ impl LogProcess {
                 Box::new(|result| responder.send(result.map(|_| grants)))
             }),
             LogRequest::FollowChanges(request, responder) => {
+                let checked_lsn = Lsn(request.after.0.saturating_sub(CHECKED_RECORD_COUNT));
+                if let Ok((position, Some(changes))) = node.get_recent_changes(checked_lsn) {
+                    world.model.borrow().check_changed_keys(checked_lsn, position.lsn, &changes);
+                }
                 let skips_changes = world.planted_fault == Some(PlantedFault::IgnoreLostChanges);
                 let after = if skips_changes { node.get_state().lsn } else { request.after };
                 run_at_time(world.get_now_us(), || self.subscribers.add_subscriber(node, after, responder));
@@ -61,7 +85,7 @@ impl LogProcess {
         }
     }
 
-    fn submit_record(&mut self, mut record: Record, attempt: Attempt, responder: Responder<SubmitResponse>) {
+    fn plant_fault(&self, mut record: Record) -> Record {
         match (&mut record, self.host.world.planted_fault) {
             (Record::Commit(commit), Some(PlantedFault::IgnorePredecessor)) => commit.predecessor = None,
             (Record::Commit(commit), Some(PlantedFault::IgnoreRevocation)) => {
@@ -75,6 +99,6 @@ impl LogProcess {
             }
             _ => {}
         }
-        self.node.submit(Box::new(|result| responder.send(result)), record, attempt);
+        record
     }
 }

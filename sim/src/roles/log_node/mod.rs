@@ -1,6 +1,7 @@
 //! The production [`LogNode`] on a simulated disk.
 
 mod client_requests;
+mod control_faults;
 mod registration;
 
 use std::cell::RefCell;
@@ -10,11 +11,11 @@ use std::sync::Arc;
 use futures::StreamExt;
 use waterline_log::consensus::{ConsensusOptions, TICK_MS};
 use waterline_log::node::{
-    BatchId, CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite,
+    CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite, PlainEntry,
+    PlainEntryId, Submissions,
 };
 use waterline_log::{Feed, Subscribers};
-use waterline_protocol::batch::Compression;
-use waterline_protocol::batch::{PlainBatch, decode_batch};
+use waterline_protocol::batch::{Compression, decode_batch};
 use waterline_protocol::log::{LeaderPosition, SubmitResponse};
 use waterline_types::{ControlState, Lsn, NodeName, Result, error};
 
@@ -67,7 +68,8 @@ pub fn start_log_node(
             cache_bytes: settings.cache_bytes,
         },
         disk_budget: settings.disk_budget,
-        max_inline_batch_bytes: 600,
+        max_inline_entry_bytes: 300,
+        max_entry_record_count: 2,
         coordinator: CoordinatorOptions {
             page_servers: host.world.list_machines("pageserver").into_iter().map(to_site).collect(),
             singleton_nodes: Vec::new(),
@@ -109,8 +111,12 @@ pub fn start_log_node(
         while let Some((request, responder)) = inbox.next().await {
             if let Request::Connect(stream) = request {
                 let process = served.clone();
-                served.borrow().host.accept_connection(stream, responder, move |request| {
-                    process.borrow_mut().handle_client_request(request);
+                let mut submissions = Submissions::default();
+                served.borrow().host.accept_connection(stream, responder, move |request, has_next_request| {
+                    process.borrow_mut().handle_client_request(request, &mut submissions);
+                    if !has_next_request {
+                        process.borrow_mut().submit_block(&mut submissions);
+                    }
                     finish_event(&process, max_sync_ms);
                 });
             } else {
@@ -132,11 +138,12 @@ fn finish_event(process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
 /// Carries out the node's output, and starts a sync if the disk is idle.
 fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
     let mut process = shared_process.borrow_mut();
-    for (id, batch) in process.deliver_output() {
+    for (id, entry) in process.deliver_output() {
         let (host, shared_process) = (process.host.clone(), shared_process.clone());
         process.host.spawn_task(async move {
             host.sleep_ms(host.world.draw_number(0..5)).await;
-            shared_process.borrow_mut().node.finish_compression(id, batch.compress(Compression::Transposed));
+            let payload = control_faults::plant_fault(entry.encode(Compression::Transposed), host.world.planted_fault);
+            shared_process.borrow_mut().node.finish_encoding(id, payload);
             process_output(&shared_process, max_sync_ms);
         });
     }
@@ -196,7 +203,8 @@ impl LogProcess {
                 node.receive(envelope).unwrap_or_else(|cause| panic!("lost record: {cause}"))
             }
             Request::Submit(record, attempt) => {
-                node.submit(Box::new(|result| responder.send(result.map(Reply::SubmitResponse))), record, attempt);
+                let callback: SubmitCallback = Box::new(|result| responder.send(result.map(Reply::SubmitResponse)));
+                node.submit_block(Submissions::from_record(callback, record, attempt));
             }
             Request::GetLayout => node.request_read(Box::new(|result| {
                 responder.send(result.map(|(state, _)| Reply::Layout(state.lsn, Rc::new(state.layout.clone()))));
@@ -209,8 +217,8 @@ impl LogProcess {
         }
     }
 
-    /// Returns the batches to compress.
-    fn deliver_output(&mut self) -> Vec<(BatchId, PlainBatch)> {
+    /// Returns the entries to encode.
+    fn deliver_output(&mut self) -> Vec<(PlainEntryId, PlainEntry)> {
         // The real driver paces entries and read rounds by the clock.
         let [has_entry, has_read_round] = [(); 2].map(|()| self.host.world.draw_chance(0.2));
         self.node.hold_work(LeaderWork { has_entry, has_read_round });
@@ -222,11 +230,15 @@ impl LogProcess {
         for event in &output.feed_events {
             let mut model = world.model.borrow_mut();
             match event {
-                FeedEvent::Append(batch) => (batch.header.after.0 + 1..)
-                    .zip(batch.records.iter())
-                    .for_each(|(lsn, record)| model.check_committed_record(Lsn(lsn), record)),
+                FeedEvent::Append(batch) => {
+                    decode_batch(&batch.payload, |lsn, record| model.check_committed_record(lsn, &record))
+                        .expect("a committed batch is intact");
+                }
                 FeedEvent::Truncate { .. } => model.count_event("truncations"),
             }
+        }
+        if !output.feed_events.is_empty() {
+            world.model.borrow().check_control_state(self.node.get_state());
         }
         self.check_feed(&output.feed_events);
         for (to, envelope) in output.messages {
@@ -244,7 +256,7 @@ impl LogProcess {
         output.confirmed_reads.into_iter().for_each(|callback| callback(Ok(read_state())));
         self.unconfirmed_reads.drain(..).for_each(|callback| callback(leadership.clone().map(|()| read_state())));
         self.answer_fetches();
-        output.plain_batches
+        output.plain_entries
     }
 
     /// Reads the new records as a waiting reader would. They may have left the feed's memory before the disk has them.
