@@ -1,4 +1,4 @@
-"""`waterline restore --at-time`, and copies that resume."""
+"""`waterline restore --at-time`, and copies that run inside the store and resume."""
 
 import subprocess
 from collections.abc import Iterator
@@ -56,7 +56,7 @@ def test_restore_at_time_has_exactly_the_earlier_commits(start_cluster, tmp_path
             assert target.query("SELECT count(*), max(id) FROM events", engine) == [(6, 5)], engine
 
 
-def test_copy_resumes_without_reading_its_files_again(start_cluster, tmp_path: Path) -> None:
+def test_copy_inside_the_store_resumes_without_reading_its_files_again(start_cluster, tmp_path: Path) -> None:
     source: Cluster = start_cluster({"settings.target_file_size": "16MiB"}, **SMALL_TOPOLOGY)
     orders = ColdOrders(source, row_count=100_000, note_bytes=256)
     orders.refund_orders(100)
@@ -70,6 +70,7 @@ def test_copy_resumes_without_reading_its_files_again(start_cluster, tmp_path: P
 
     options = ["--from", source.config_path, "--pin=nightly"]
     with create_target(tmp_path, *source.format_bucket_options(), "--set=object_store.prefix=copy") as target:
+        old_put_bytes = count_bytes("PUT", "received_bytes")
         source.set_object_store_faults({"rules": [{"action": "hang", "methods": ["PUT"], "key_contains": "/deletes/"}]})
         with subprocess.Popen([target.binary, "restore", "--dir", tmp_path, *options]) as first_run:
             try:
@@ -80,6 +81,7 @@ def test_copy_resumes_without_reading_its_files_again(start_cluster, tmp_path: P
         old_get_bytes = count_bytes("GET", "sent_bytes")
         target.run_command("restore", *options)
         assert count_bytes("GET", "sent_bytes") - old_get_bytes < data_bytes / 10
+        assert count_bytes("PUT", "received_bytes") - old_put_bytes < data_bytes / 10
         assert source.list_objects("verified/*") == []
         target.start()
         orders.cluster = target

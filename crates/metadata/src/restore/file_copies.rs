@@ -12,7 +12,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use waterline_columnar::manifest::format::RESTORES_PREFIX;
-use waterline_columnar::{FileInfo, FileReader, Upload, View, convert_store_error};
+use waterline_columnar::{FileInfo, FileReader, ServerCopier, Upload, View, convert_store_error};
 use waterline_types::{ErrorKind, Result, error};
 
 const MEMORY_BYTES: u64 = 1 << 30;
@@ -22,6 +22,7 @@ const SMALL_FILE_BYTES: u64 = 8 << 20;
 pub(super) struct FileCopier {
     pub source: View,
     pub target_reader: FileReader,
+    pub server_copier: Option<ServerCopier>,
 }
 
 fn get_marker_prefix() -> Path {
@@ -47,9 +48,9 @@ impl FileCopier {
         let (memory, mut tasks) = (Arc::new(Semaphore::new(MEMORY_BYTES as usize)), JoinSet::new());
         let convert_panic = |cause| error!(Internal, "the copy of a file failed: {cause}");
         for file in files {
-            let buffer_bytes = file
-                .size_bytes
-                .clamp(SMALL_FILE_BYTES, FileReader::MAX_VERIFICATION_BYTES + Upload::MAX_BUFFERED_BYTES);
+            let upload_bytes = if self.select_server_copier(&file).is_some() { 0 } else { Upload::MAX_BUFFERED_BYTES };
+            let buffer_bytes =
+                file.size_bytes.clamp(SMALL_FILE_BYTES, FileReader::MAX_VERIFICATION_BYTES + upload_bytes);
             let permit = memory.clone().acquire_many_owned(buffer_bytes as u32).await;
             while let Some(result) = tasks.try_join_next() {
                 result.map_err(convert_panic)??;
@@ -70,6 +71,11 @@ impl FileCopier {
         let markers = self.get_target().list(Some(&get_marker_prefix())).map_ok(|marker| marker.location);
         let deletions = self.get_target().delete_stream(markers.boxed()).map_ok(drop);
         deletions.try_collect().await.map_err(|cause| convert_store_error("deleting markers", &cause))
+    }
+
+    /// A packed file gets its own object, since the rest of its pack may hold purged rows.
+    fn select_server_copier(&self, file: &FileInfo) -> Option<&ServerCopier> {
+        self.server_copier.as_ref().filter(|_| file.pack.is_none() && file.size_bytes <= ServerCopier::MAX_OBJECT_BYTES)
     }
 
     async fn copy_file(&self, file: &FileInfo, markers: &HashSet<Path>) -> Result<()> {
@@ -104,6 +110,9 @@ impl FileCopier {
 
     /// Returns whether the bytes were verified on their way. Each upload is signed with the digest of its body.
     async fn write_copy(&self, file: &FileInfo) -> Result<bool> {
+        if let Some(server_copier) = self.select_server_copier(file) {
+            return server_copier.copy_object(&file.name.to_path()).await.map(|()| false);
+        }
         let mut upload = Upload::new(self.get_target().clone(), file.name);
         self.source.get_reader().stream_file(file, Some(&mut upload)).await?;
         upload.finish(Default::default()).await.map(|()| file.checksum.is_some())

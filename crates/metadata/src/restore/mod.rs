@@ -14,8 +14,8 @@ use waterline_columnar::manifest::registry::{MemberNames, MemberRegistry, create
 use waterline_columnar::manifest::{CatalogEdit, Edit, FoldEdit, Manifest, ManifestReader, NewFiles};
 use waterline_columnar::postgres_catalog::{correct_visibility, may_predate_upgrade};
 use waterline_columnar::{
-    DataFile, DataFileWriter, DeleteFile, FileId, FileReader, View, WriterOptions, get_root_uri, open_object_store,
-    write_delete_file,
+    DataFile, DataFileWriter, DeleteFile, FileId, FileReader, ServerCopier, View, WriterOptions, get_root_uri,
+    open_object_store, write_delete_file,
 };
 use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::record::{LeaseHolder, Watermark};
@@ -170,6 +170,7 @@ impl RestoreCopy {
         let file_copier = Arc::new(FileCopier {
             source: view.clone(),
             target_reader: FileReader::open_for_jobs(target, CACHE_BYTES)?,
+            server_copier: ServerCopier::open(source, target)?,
         });
         Ok(Self { view, target: open_object_store(target)?, file_copier, target_root_uri: get_root_uri(target) })
     }
