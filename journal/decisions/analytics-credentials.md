@@ -34,6 +34,21 @@ and read every file under the prefix. Two fixes inside the session policy failed
 The rule ignores under which name the column was dropped, because neither files nor grants have a history.
 Deleted rows remain in the files that a grant reads, as in any Iceberg table with position deletes. Hiding them would need a rewrite after each delete.
 
+## Cost
+
+DuckDB with 3 threads hashed every value of a table of 115 MB eight times, without its file cache: 924 MB in 488 requests. The client, the built-in store
+and the cluster shared 3 cores of a machine with a load average above 500. The build was an optimized development build, without TLS or injected latency. The runs alternated.
+
+| | Seconds | CPU seconds of the metadata node |
+|---|---|---|
+| From the bucket, with the engine key | 2.77, 2.82, 1.81, 2.28 | 0.09, 0.08, 0.05, 0.05 |
+| Through the catalog | 4.15, 3.76, 3.04, 2.86 | 1.34, 1.22, 1.04, 1.05 |
+
+So a gigabyte costs about 1.2 CPU seconds, and the scan took 1.25 to 1.7 times as long on shared cores. A scan of 30 minutes was not run; the credentials have no expiry.
+
+The endpoint first answered a failed read with 503. DuckDB takes that for throttling, and each of its retries waited for the endpoint's own, so a damaged file failed
+a query only after two minutes. It now answers 504.
+
 ## Direct reads
 
 `credential_vending = "none"` takes the metadata nodes off the path. It is off by default because the engines' own keys then decide

@@ -25,7 +25,7 @@ def test_mistyped_read_only_key(cluster: Cluster) -> None:
     cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
     cluster.tier()
     wait_until(lambda: "object_store.read_only" in str(cluster.get_status()["problems"]), "the problem")
-    with pytest.raises(duckdb.Error, match="503"):
+    with pytest.raises(duckdb.Error, match="504"):
         read_orders(cluster)
     (cluster.directory / "overrides/metadata-0.toml").unlink()
     cluster.restart_node("metadata-0")
@@ -41,7 +41,7 @@ def test_problem_ends_with_the_failures(cluster: Cluster) -> None:
         {"action": "fail", "methods": ["HEAD"], "key_contains": "manifest/deltas/"},
     ]
     cluster.set_object_store_faults({"rules": rules})
-    with pytest.raises(duckdb.Error, match="503"):
+    with pytest.raises(duckdb.Error, match="504"):
         read_orders(cluster)
     wait_until(lambda: "engines cannot read tables" in str(cluster.get_status()["problems"]), "the problem")
     cluster.set_object_store_faults({})

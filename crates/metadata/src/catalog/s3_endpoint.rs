@@ -103,7 +103,6 @@ impl S3Endpoint {
             prefix => key.strip_prefix(prefix).and_then(|rest| rest.strip_prefix('/')),
         };
         let relative_key = relative_key.filter(|_| bucket == store_config.bucket).ok_or_else(report_denial)?;
-        let report_outage = |error: Error| s3_error!(ServiceUnavailable, "{}", error.message);
         if !self.index.can_read_object(&owner.principal, owner.snapshot, relative_key).await.map_err(report_outage)? {
             return Err(report_denial());
         }
@@ -119,6 +118,13 @@ impl S3Endpoint {
             }
         })
     }
+}
+
+/// The store's client has already retried. Engines also retry 504, but DuckDB takes 503 for throttling and retries it for minutes.
+fn report_outage(error: Error) -> S3Error {
+    let mut reply = s3_error!(ServiceUnavailable, "{}", error.message);
+    reply.set_status_code(StatusCode::GATEWAY_TIMEOUT);
+    reply
 }
 
 /// Answers the requests that have an AWS signature, and passes on the others.
