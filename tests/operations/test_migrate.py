@@ -127,8 +127,8 @@ def test_every_kind_of_change_is_applied_once(migration: Migration):
             migration.run_command("cutover")
     migration.run_command("cutover")
 
-    migration.query_source(f"ALTER DATABASE {migration.database} RESET ALL")
     for run_query in (migration.query_source, migration.query_target):
+        run_query(f"ALTER DATABASE {migration.database} RESET ALL")
         run_query("INSERT INTO ranks (rank) VALUES (99); INSERT INTO events VALUES (99); DELETE FROM parents")
     for table in [*TABLES, "base", "audit_count"]:
         query = f"SELECT stored::text FROM {table} AS stored ORDER BY 1"

@@ -50,3 +50,13 @@ def test_other_build_is_refused(start_cluster, monkeypatch, source: str, expecte
     assert not cluster.is_healthy()
     cluster.restart_node("compute-0")
     assert cluster.query("SELECT 1") == [(1,)]
+
+
+def test_untested_version_can_be_allowed(start_cluster, monkeypatch):
+    settings = ["waterline.allow_untested_version = on", "waterline.enable_increments = on"]
+    cluster: Cluster = start_cluster({"compute.postgres_settings": settings}, computes=1)
+    build_installation(cluster.directory / "other_build", OTHER_MINOR_VERSION)
+    monkeypatch.setenv("WATERLINE_POSTGRES_PREFIX", str(cluster.directory / "other_build"))
+    run_process(cluster.binary, "config", "check", "--config", cluster.config_path)
+    cluster.restart_node("compute-0")
+    assert cluster.query("SHOW server_version") == [("18.99 (Other)",)]

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use waterline_client::{Client, ScanOptions, Snapshot};
+use waterline_compute::inheritance::list_descendants;
 use waterline_compute::table_rewrite::rewrite_table;
 use waterline_metadata::verify::{format_table_name, has_table_name};
 use waterline_protocol::analytics::{Tables, collect_partitions};
@@ -26,17 +27,30 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct PurgeArguments {
     #[command(flatten)]
     target: Target,
-    /// NAME, SCHEMA.NAME or DATABASE.SCHEMA.NAME. Includes the table's partitions and indexes
+    /// NAME, SCHEMA.NAME or DATABASE.SCHEMA.NAME. Includes the table's partitions, inheritance children and indexes
     table: String,
     /// The purge continues after the timeout
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
     timeout: u64,
 }
 
-fn list_tables(tables: &Tables, name: &str) -> Result<Vec<TableId>> {
-    let roots = tables.values().filter(|table| has_table_name(table, name));
+/// A table with descendants other than stored partitions is hidden, and only PostgreSQL's catalog names those.
+async fn list_unlinked_descendants(config: &ClusterConfig, tables: &Tables, name: &str) -> Result<Vec<TableId>> {
+    let may_be_parent =
+        |table: &TableDescriptor| table.is_hidden && table.index.is_none() && !table.database.is_empty();
+    let mut ids = Vec::new();
+    for table in tables.values().filter(|table| has_table_name(table, name) && may_be_parent(table)) {
+        ids.extend(list_descendants(config, table).await?);
+    }
+    Ok(ids)
+}
+
+fn list_tables(tables: &Tables, name: &str, descendants: &[TableId]) -> Result<Vec<TableId>> {
+    let roots = tables.values().filter(|table| has_table_name(table, name) || descendants.contains(&table.id));
     let mut ids: Vec<_> = roots.flat_map(|root| collect_partitions(tables, root)).map(|table| table.id).collect();
     ensure!(!ids.is_empty(), "no table is named {name:?}");
+    ids.sort_unstable();
+    ids.dedup();
     let indexes = tables.values().filter(|table| table.index.is_some_and(|index| ids.contains(&index.table)));
     ids.extend(indexes.map(|index| index.id).collect::<Vec<_>>());
     Ok(ids)
@@ -134,18 +148,23 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let transport = Transport::new(&config)?;
     let log = LogClient::new(&config, &transport);
     let control = log.call_leader(&GetControlState).await?;
-    let tables = list_tables(&control.tables, &arguments.table)?;
     let (start_time, timeout) = (Instant::now(), Duration::from_secs(arguments.timeout));
-    // A failure is reported after the request, so that all other deleted data is purged.
+    // A failure of the next two steps is reported after the request, so that all other deleted data is purged.
+    let first_listing_result = list_unlinked_descendants(&config, &control.tables, &arguments.table).await;
+    let tables = list_tables(&control.tables, &arguments.table, first_listing_result.as_deref().unwrap_or_default())?;
     let key_result = tokio::time::timeout(timeout, replace_former_keys(&config, &log, &control, &tables)).await;
     let key_result = key_result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
     let control = log.call_leader(&GetControlState).await?;
-    let tables = list_tables(&control.tables, &arguments.table)?;
+    // The replacement of keys gives a table new storage.
+    let listing_result = list_unlinked_descendants(&config, &control.tables, &arguments.table).await;
+    let tables = list_tables(&control.tables, &arguments.table, listing_result.as_deref().unwrap_or_default())?;
     require_no_open_build(&control, &tables)?;
     // The cluster does everything from here on. The rest of the command only hastens it and waits.
     let load_result = require_no_open_load(&control, &tables);
     let lsn = log.submit(Record::RequestPurge(tables)).await?.lsn;
     load_result?;
+    let message = "only a running compute node can list the table's inheritance children; run the purge again";
+    first_listing_result.and(listing_result).context(message)?;
     key_result.context("the rows' keys may still hold the values of a dropped primary key; run the purge again")?;
     let run_purge = async {
         request_fold(&config, &transport, lsn).await?;

@@ -12,6 +12,10 @@ pub fn quote_literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
+pub fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 /// Until the transaction ends, statements run as `role_name`, which no function can leave. Empty means the superuser.
 pub fn format_role_statement(role_name: &str) -> String {
     format!(

@@ -161,14 +161,12 @@ impl Table {
 
     /// Whether the stream can leave other values than the source's, which the cutover must then copy again.
     pub fn needs_cutover_comparison(&self) -> bool {
-        self.has_unpublished_columns() || !self.xml_columns.is_empty() && self.can_query()
+        self.has_unpublished_columns() || !self.xml_columns.is_empty()
     }
 
     /// Returns `value`, an expression with the type of the column `name`, and converts it to text if it contains `xml`.
-    /// A table that cannot be queried is copied through `xml_out` like the stream, so its values need no conversion.
     pub fn format_value(&self, name: &str, value: &str, form: XmlForm) -> String {
-        let layout = self.xml_columns.get(name).filter(|_| self.can_query());
-        layout.map_or_else(|| value.to_owned(), |layout| layout.format_text(value, form))
+        self.xml_columns.get(name).map_or_else(|| value.to_owned(), |layout| layout.format_text(value, form))
     }
 
     /// Returns the arguments of a ROW constructor for the columns with the quoted `names`.
@@ -204,9 +202,9 @@ impl Table {
         if self.can_query() { self.format_read_script(query, "ROLLBACK") } else { self.format_export_statement() }
     }
 
-    /// If not, the source is read by [`Self::format_export_statement`], which cannot return a generated column.
+    /// If not, the source is read by [`Self::format_export_statement`], which can return neither a generated column nor exact `xml`.
     pub fn can_query(&self) -> bool {
-        !self.fires_event_triggers || self.has_generated_columns()
+        !self.fires_event_triggers || self.has_generated_columns() || !self.xml_columns.is_empty()
     }
 
     /// Returns a COPY of all rows. It is not planned, so it calls no function of the owner and needs no DDL.

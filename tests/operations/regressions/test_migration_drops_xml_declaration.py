@@ -119,13 +119,7 @@ def test_verify_finds_other_document(shared_cluster: Cluster, server_url: str, t
             migration.run_command("verify")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="wrong answer: If a migration's role may not disable the source's event triggers, `waterline migrate` drops "
-    "a default declaration from `xml` values, as `pg_dump` does. The report warns of it.",
-)
-def test_table_is_read_without_query(shared_cluster: Cluster, tmp_path: Path) -> None:
+def test_role_cannot_disable_event_trigger(shared_cluster: Cluster, tmp_path: Path) -> None:
     shared_cluster.query("CREATE ROLE xml_owner")
     with (
         run_stock_postgres("wal_level=logical") as url,

@@ -32,7 +32,10 @@ def check_migration(cluster: Cluster, directory: Path, name: str, is_server_sett
         migration.run_command("cutover")
         assert migration.query_source("SELECT tax FROM shop.orders") == [(20,)]
         assert migration.query_target("SELECT tax FROM shop.orders") == [(20,)], result.stderr
-        assert "search_path" in result.stderr
+        if is_server_setting:
+            assert "search_path" in result.stderr
+        else:
+            assert migration.query_target("SHOW search_path") == [("shop, public",)]
 
 
 def test_server_search_path(shared_cluster: Cluster, tmp_path: Path) -> None:

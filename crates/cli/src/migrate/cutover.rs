@@ -18,6 +18,7 @@ use waterline_types::fail_points::pause_if_enabled;
 use super::comparison::{Difference, SourceView, begin_transactions, compare_tables, join_messages};
 use super::continuity::check_stream_continuity;
 use super::copy::require_finished_copy;
+use super::database_rules::{DatabaseRules, copy_rules};
 use super::preparation::REMOVE_PROGRESS_SCHEMA;
 use super::report::OBJECT_NOT_IN_PREREQUISITE_STATE;
 use super::snapshot::release_snapshots;
@@ -44,14 +45,17 @@ ORDER BY oid \gexec";
 struct UnpublishedState {
     relation_summary: String,
     sequence_statements: Vec<String>,
+    database_rules: DatabaseRules,
 }
 
 impl UnpublishedState {
     async fn fetch_state(migration: &Migration) -> Result<Self> {
-        let output = migration.source.run_script(UNPUBLISHED_STATE_SCRIPT).await?;
+        let source = &migration.source;
+        let (output, database_rules) =
+            tokio::try_join!(source.run_script(UNPUBLISHED_STATE_SCRIPT), DatabaseRules::fetch_from_source(source))?;
         let mut lines = output.lines().map(serde_json::from_str::<String>);
         let relation_summary = lines.next().context("the source has returned no summary of its relations")??;
-        Ok(Self { relation_summary, sequence_statements: lines.collect::<Result<_, _>>()? })
+        Ok(Self { relation_summary, sequence_statements: lines.collect::<Result<_, _>>()?, database_rules })
     }
 
     async fn copy_sequences(&self, migration: &Migration) -> Result<()> {
@@ -63,8 +67,12 @@ impl UnpublishedState {
     }
 
     async fn require_unchanged(&self, migration: &Migration) -> Result<()> {
-        let is_unchanged = Self::fetch_state(migration).await? == *self;
-        ensure!(is_unchanged, create_write_error("a sequence has advanced, or a table or large object is new"));
+        let state = Self::fetch_state(migration).await?;
+        ensure!(
+            state.database_rules == self.database_rules,
+            create_write_error("the database's privileges or settings have changed")
+        );
+        ensure!(state == *self, create_write_error("a sequence has advanced, or a table or large object is new"));
         Ok(())
     }
 }
@@ -158,10 +166,11 @@ async fn require_no_later_write(migration: &Migration, lock: &mut WriteLock, sta
     state.require_unchanged(migration).await
 }
 
-/// Returns an open transaction that has restored the suspended objects and dropped the progress.
-async fn begin_finalization(migration: &Migration) -> Result<Connection> {
+/// Returns an open transaction that has restored the suspended objects, dropped the progress and copied `rules`.
+async fn begin_finalization(migration: &Migration, rules: &DatabaseRules) -> Result<Connection> {
     let connection = migration.target.open_connection().await?;
     connection.execute_script(&format!("BEGIN; {REMOVE_PROGRESS_SCHEMA}")).await?;
+    copy_rules(migration, rules, &connection).await?;
     Ok(connection)
 }
 
@@ -210,7 +219,7 @@ async fn cut_over_with_slot(migration: &Migration) -> Result<u64> {
     pause_if_enabled("cutover_after_sequences");
     migration.directory.write_json(CUTOVER_FILE, &start_lsn)?;
     // Every wait for the target's readers precedes the last check.
-    let finalization = begin_finalization(migration).await?;
+    let finalization = begin_finalization(migration, &state.database_rules).await?;
     pause_if_enabled("cutover_after_finalization");
     idle_timer.await;
     require_no_open_writers(migration).await?;
@@ -259,11 +268,12 @@ async fn compare_locked_tables<'a>(
 /// Completes a cutover that was interrupted after `lsn` and has dropped the slot. The source may have been written since.
 async fn cut_over_without_slot(migration: &Migration, lsn: u64) -> Result<u64> {
     stop_worker(migration).await?;
-    begin_finalization(migration).await?.execute_script("COMMIT").await?;
+    let database_rules = DatabaseRules::fetch_from_source(&migration.source).await?;
+    begin_finalization(migration, &database_rules).await?.execute_script("COMMIT").await?;
     refresh_materialized_views(migration).await?;
     require_no_open_writers(migration).await?;
     let mut lock = WriteLock::acquire_lock(migration).await?;
-    let mut state = UnpublishedState::fetch_state(migration).await?;
+    let mut state = UnpublishedState { database_rules, ..UnpublishedState::fetch_state(migration).await? };
     let end_lsn = migration.source.emit_marker().await?;
     lock.run_without_waiters(migration.check_schema_unchanged()).await?;
     let differences = compare_locked_tables(migration, &mut lock, &mut state).await?;

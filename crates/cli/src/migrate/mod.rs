@@ -4,6 +4,7 @@ mod comparison;
 mod continuity;
 mod copy;
 mod cutover;
+mod database_rules;
 mod locale;
 mod preparation;
 mod report;

@@ -3,11 +3,12 @@
 use anyhow::{Result, ensure};
 use waterline_migration::apply::format_progress_schema;
 use waterline_migration::dump::{join_scripts, split_dump};
-use waterline_migration::settings::quote_literal;
+use waterline_migration::settings::{quote_identifier, quote_literal};
 use waterline_migration::target::INVALID_CATALOG_NAME;
 use waterline_migration::{PermanentError, get_sqlstate};
 
 use super::continuity::{SLOT_FILE, create_recorded_slot};
+use super::database_rules::prepare_privilege_script;
 use super::report::open_maintenance_connection;
 use super::state::Migration;
 
@@ -42,7 +43,7 @@ pub async fn prepare_databases(migration: &Migration) -> Result<()> {
     if !directory.has_file(SLOT_FILE) {
         create_slot(migration).await?;
     }
-    let database = format!("\"{}\"", plan.database.replace('"', "\"\""));
+    let database = quote_identifier(&plan.database);
     let connection = match target.open_connection().await {
         Err(error) if get_sqlstate(&error) == Some(INVALID_CATALOG_NAME) => {
             let statement = format!("CREATE DATABASE {database} {}", plan.database_options);
@@ -60,7 +61,8 @@ pub async fn prepare_databases(migration: &Migration) -> Result<()> {
     let format_setting =
         |(name, value): &(String, String)| format!("ALTER DATABASE {database} SET {name} = {};", quote_literal(value));
     let script = format!(
-        "{} COMMENT ON SCHEMA waterline_migration IS '{}';\n{}{}\n{SUSPEND_OBJECTS}",
+        "{}{} COMMENT ON SCHEMA waterline_migration IS '{}';\n{}{}\n{SUSPEND_OBJECTS}",
+        prepare_privilege_script(migration, &connection).await?,
         format_progress_schema(plan.job_count)?,
         plan.slot_name,
         join_scripts(&split_dump(&plan.schema_dump)?, &plan.settings.format_custom_script()),

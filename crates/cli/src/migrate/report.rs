@@ -9,6 +9,7 @@ use waterline_migration::table::Table;
 use waterline_migration::target::{Connection, INVALID_CATALOG_NAME};
 use waterline_migration::{get_sqlstate, is_permanent};
 
+use super::database_rules::DatabaseRules;
 use super::locale::SourceDatabase;
 use super::preparation::SUSPEND_OBJECTS;
 use super::schema::compare_column_orders;
@@ -42,7 +43,11 @@ pub async fn open_maintenance_connection(migration: &Migration) -> Result<Connec
 
 /// Restores the schema into a scratch database. An error that several objects have is reported for the first.
 /// Also returns the names of the source's settings that the target rejects.
-async fn try_schema(migration: &Migration, can_read_rows: bool) -> Result<(Vec<Finding>, Vec<String>)> {
+async fn try_schema(
+    migration: &Migration,
+    can_read_rows: bool,
+    target_rules: Option<&DatabaseRules>,
+) -> Result<(Vec<Finding>, Vec<String>)> {
     let dump_entries = split_dump(&migration.plan.schema_dump)?;
     let path_hash = xxhash_rust::xxh3::xxh3_64(migration.directory.path.as_os_str().as_encoded_bytes());
     let (maintenance, name) = (open_maintenance_connection(migration).await?, format!("waterline_trial_{path_hash:x}"));
@@ -94,22 +99,25 @@ async fn try_schema(migration: &Migration, can_read_rows: bool) -> Result<(Vec<F
         findings.extend(try_first_rows(migration, &settings, &connection).await?);
     }
     let rejected_names = find_rejected_settings(&migration.plan.settings, &connection).await?;
+    if let Some(rules) = &migration.plan.database_rules {
+        findings.extend(rules.try_rules(&connection, &name, target_rules, &rejected_names).await?);
+    }
     drop(connection);
     maintenance.execute_script(&drop_statement).await?;
     Ok((findings, rejected_names))
 }
 
-/// Also returns the settings that the sessions of the target database have, or will have once it is created.
+/// Also returns the settings that the sessions of the target database have, or will have once it is created, and its rules if it exists.
 async fn check_target_database(
     migration: &Migration,
     source: &SourceDatabase,
-) -> Result<(Vec<Finding>, SettingsDescription)> {
+) -> Result<(Vec<Finding>, SettingsDescription, Option<DatabaseRules>)> {
     let (name, target) = (&migration.plan.database, migration.target.with_default_settings());
     let connection = match target.open_connection().await {
         Err(error) if get_sqlstate(&error) == Some(INVALID_CATALOG_NAME) => {
             let connection = target.with_name(MAINTENANCE_DATABASE).open_connection().await?;
             let findings = Vec::from_iter(source.check_creation(name));
-            return Ok((findings, SettingsDescription::fetch_from_target(&connection).await?));
+            return Ok((findings, SettingsDescription::fetch_from_target(&connection).await?, None));
         }
         result => result?,
     };
@@ -121,7 +129,10 @@ async fn check_target_database(
         );
         findings.push(Finding { is_refusal: true, message });
     }
-    Ok((findings, SettingsDescription::fetch_from_target(&connection).await?))
+    let rules = DatabaseRules::fetch_from_target(&migration.target.open_connection().await?).await?;
+    findings
+        .extend(migration.plan.database_rules.iter().flat_map(|source_rules| source_rules.compare_settings(&rules)));
+    Ok((findings, SettingsDescription::fetch_from_target(&connection).await?, Some(rules)))
 }
 
 fn list_table_warnings(table: &Table) -> impl Iterator<Item = Finding> {
@@ -132,16 +143,12 @@ fn list_table_warnings(table: &Table) -> impl Iterator<Item = Finding> {
              and the cutover scans the whole table to copy the values that differ",
         ),
         (
-            !table.xml_columns.is_empty() && table.can_query(),
+            !table.xml_columns.is_empty(),
             "xml values, whose declarations the source does not publish, so the cutover scans the whole table to copy the values that differ",
         ),
         (
-            !table.xml_columns.is_empty() && !table.can_query(),
-            "xml values, which lose a default declaration and a leading newline as in pg_dump, because the role cannot disable an event trigger",
-        ),
-        (
             table.has_triggering_read(),
-            "stored generated columns, so its read fires an event trigger that the role cannot disable, and fails if that trigger raises an error \
+            "stored generated columns or xml values, so its read fires an event trigger that the role cannot disable, and fails if that trigger raises an error \
              or writes the table",
         ),
         (
@@ -165,8 +172,10 @@ pub async fn print_report(
     let mut findings: Vec<Finding> =
         migration.source.query_rows(&format!("{RELATIONS_CLAUSE}{}", include_str!("report.sql"))).await?;
     let can_read_rows = findings.iter().all(|finding| !finding.is_refusal);
+    let (target_findings, target_settings, target_rules) =
+        migration.retry_operation(async || check_target_database(migration, database).await).await?;
     let (schema_findings, rejected_names) =
-        migration.retry_operation(async || try_schema(migration, can_read_rows).await).await?;
+        migration.retry_operation(async || try_schema(migration, can_read_rows, target_rules.as_ref()).await).await?;
     findings.extend(schema_findings);
     findings.extend(migration.plan.tables.iter().flat_map(list_table_warnings));
     let login = migration.source.create_psql_command("&replication=database").output().await?;
@@ -174,10 +183,9 @@ pub async fn print_report(
         let cause = String::from_utf8_lossy(&login.stderr).trim().replace('\n', " ");
         findings.push(Finding { is_refusal: true, message: format!("no replication connection: {cause}") });
     }
-    let (target_findings, target_settings) =
-        migration.retry_operation(async || check_target_database(migration, database).await).await?;
     findings.extend(target_findings);
     findings.extend(source_settings.adapt_plan(&mut migration.plan, &target_settings, &rejected_names));
+    migration.plan.rejected_setting_names = rejected_names;
     findings.sort_by_key(|finding| finding.is_refusal);
     for Finding { is_refusal, message } in &findings {
         eprintln!("{}: {message}", if *is_refusal { "refused" } else { "warning" });

@@ -48,12 +48,7 @@ UNION ALL SELECT false, format('the function %s mentions %s, which may be refuse
 FROM pg_proc, regexp_match(coalesce(pg_get_function_sqlbody(oid), prosrc),
     '\m(lo_\w+|(?:pg|txid)_current_snapshot|pg_current_wal_\w+|xmin|xmax|tablesample)\M', 'i') AS words
 WHERE oid >= 16384 AND words IS NOT NULL AND probin IS NULL
-UNION ALL SELECT false, format('the setting %s of ALTER DATABASE or ALTER ROLE IN DATABASE is not copied', split_part(setting, '=', 1))
-FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, unnest(setconfig) AS setting WHERE datname = current_database()
-    AND (setrole <> 0 OR setting !~* '^(timezone|timezone_abbreviations|default_text_search_config|lc_monetary)=')
 UNION ALL SELECT false, 'the encoding is SQL_ASCII and the target''s is UTF8, so text must be valid UTF-8, and lengths will count characters'
 WHERE current_setting('server_encoding') = 'SQL_ASCII'
 UNION ALL SELECT true, 'synchronous_standby_names has *, so commits could wait for the migration; name the standbys'
 WHERE current_setting('synchronous_standby_names') LIKE '%*%'
-UNION ALL SELECT false, 'the privileges of GRANT ON DATABASE are not copied'
-FROM pg_database WHERE datname = current_database() AND datacl IS NOT NULL

@@ -44,6 +44,7 @@ SELECT json_build_object(
     'values', (SELECT json_object_agg(name, value) FROM resolved),
     'inferred_names', ARRAY(SELECT name FROM resolved WHERE is_overridden AND NOT is_stored),
     'own_names', ARRAY(SELECT name FROM own),
+    'stored_names', ARRAY(SELECT name FROM stored),
     'search_path', (SELECT coalesce((SELECT value FROM stored WHERE name = 'search_path' ORDER BY is_own DESC LIMIT 1),
         CASE WHEN source = 'session' AND NOT EXISTS (SELECT FROM role_paths WHERE pg_get_userbyid(role_oid) = session_user) THEN reset_val END,
         (SELECT file.setting FROM $FILE_SETTINGS AS file WHERE lower(file.name) = 'search_path' AND error IS NULL ORDER BY seqno DESC LIMIT 1),
@@ -67,6 +68,8 @@ pub struct SettingsDescription {
     values: BTreeMap<String, String>,
     /// Those of ALTER DATABASE.
     own_names: Vec<String>,
+    /// Those of ALTER DATABASE and ALTER ROLE ALL, which the cutover copies.
+    stored_names: Vec<String>,
     /// Those whose server value the session's own value hides.
     inferred_names: Vec<String>,
     #[serde(skip)]
@@ -127,8 +130,7 @@ impl SettingsDescription {
     /// Removes `rejected_names` from `plan`, and adds the settings that the target database lacks.
     pub fn adapt_plan(&self, plan: &mut Plan, target: &Self, rejected_names: &[String]) -> Vec<Finding> {
         let mut findings = Vec::from_iter(self.inferred_names.iter().map(|name| self.report_inferred_value(name)));
-        // The report has another warning for the value of ALTER DATABASE.
-        if self.search_path != target.search_path && !self.own_names.iter().any(|name| name == "search_path") {
+        if self.search_path != target.search_path && !self.stored_names.iter().any(|name| name == "search_path") {
             let message = format!(
                 "search_path is {:?} in the source but {:?} in the target, and is not copied",
                 self.search_path, target.search_path
@@ -147,7 +149,8 @@ impl SettingsDescription {
             }
             if can_copy && (COPIED_NAMES.contains(&name.as_str()) || money_refusal.is_some()) {
                 plan.database_settings.push((name.clone(), value.clone()));
-            } else if let Some(target_value) = target_value {
+            } else if let Some(target_value) = target_value.filter(|_| !(can_copy && self.stored_names.contains(name)))
+            {
                 let remedy = if is_rejected { "which rejects the source's value" } else { "and is not copied" };
                 let message = format!("{name} is {value:?} in the source but {target_value:?} in the target, {remedy}");
                 findings

@@ -10,6 +10,7 @@ use waterline_migration::source::SourceUrl;
 use waterline_migration::table::fetch_tables;
 
 use super::continuity::check_stream_continuity;
+use super::database_rules::DatabaseRules;
 use super::locale::SourceDatabase;
 use super::report::print_report;
 use super::schema::fetch_row_types;
@@ -74,6 +75,8 @@ async fn plan_migration(arguments: &StartArguments, source_url: SourceUrl) -> Re
         schema_dump: source.dump_schema().await?,
         settings: source_settings.to_settings(),
         database_settings: Vec::new(),
+        database_rules: Some(DatabaseRules::fetch_from_source(&source).await?),
+        rejected_setting_names: Vec::new(),
         is_apply_parallel: arguments.parallel_apply,
     };
     ensure!((1..=63).contains(&plan.database.len()), "--database must have 1 to 63 bytes");

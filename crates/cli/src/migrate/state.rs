@@ -20,6 +20,7 @@ use waterline_migration::target::{ClusterAccess, TargetDatabase};
 use waterline_protocol::config::split_address;
 use waterline_protocol::{ClusterConfig, Role};
 
+use super::database_rules::DatabaseRules;
 use super::schema::RowType;
 use crate::target::Target;
 
@@ -116,6 +117,12 @@ pub struct Plan {
     /// The names and values that ALTER DATABASE gives the target.
     #[serde(default)]
     pub database_settings: Vec<(String, String)>,
+    /// As the source had them at the start.
+    #[serde(default)]
+    pub database_rules: Option<DatabaseRules>,
+    /// The settings whose values the target rejects, and that `settings` therefore lacks.
+    #[serde(default)]
+    pub rejected_setting_names: Vec<String>,
     #[serde(default)]
     pub is_apply_parallel: bool,
 }

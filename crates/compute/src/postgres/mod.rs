@@ -32,7 +32,7 @@ use crate::frontend::probe_postmaster;
 use account::Account;
 use connection_settings::ConnectionSettings;
 pub use installation::Installation;
-use settings::quote_literal;
+pub use settings::quote_literal;
 pub use settings_check::check_postgres_settings;
 use template::Template;
 

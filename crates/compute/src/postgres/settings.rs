@@ -12,6 +12,7 @@ pub const CA_CERTIFICATE_FILE: &str = "ca.crt";
 pub const AUTHENTICATION_RULES: &str = "local all all trust\n";
 /// The first library loads libpq, which the extension uses to reach other compute nodes.
 const PRELOADED_LIBRARIES: &str = "libpqwalreceiver,libwaterline";
+const UNTESTED_VERSION_SETTING: &str = "waterline.allow_untested_version";
 /// For other compute nodes, for reading the roles, and for backends that are exiting.
 const INTERNAL_BACKEND_COUNT: usize = 50;
 /// The intents of a smaller load also fit in the default `disk_budget` of the transcoder, however large the log is.
@@ -95,7 +96,11 @@ pub fn render_settings(
     let log_budgets = context.config.iter_nodes(waterline_protocol::Role::Log).map(|node| node.disk_budget.as_u64());
     // Rows that commit as files are cold, so only a load that would occupy much of the log takes that path.
     let bulk_load_threshold_kib = log_budgets.map(|budget| budget / 4 / 1024).fold(MAX_BULK_THRESHOLD_KIB, u64::min);
+    // The extension needs it to load at all, so it applies also where `user_lines` has only a part of the node's settings.
+    let allows_untested_version =
+        find_setting(&context.node.postgres_settings, UNTESTED_VERSION_SETTING).unwrap_or("off");
     let settings = [
+        (UNTESTED_VERSION_SETTING, allows_untested_version.to_owned()),
         ("waterline.bulk_load_threshold", bulk_load_threshold_kib.to_string()),
         ("port", connections.port.to_string()),
         ("cluster_name", context.node.name.to_string()),
