@@ -66,7 +66,7 @@ ran on Waterline and on stock PostgreSQL.
 | An error belongs to the subtransaction that sees it | Starting an exception block checks the enclosing statement. Its handler caught that error and could loop forever | A SQLSTATE that `WHEN OTHERS` does not catch |
 | A plan that reads `ctid` runs in one process | Workers number their rows independently | Such a plan starts no workers |
 | Only ALTER TABLE and ALTER TYPE of a relation change its columns | So do CREATE OR REPLACE VIEW, DROP ... CASCADE and a change to a parent, which may be foreign. Stored values of the row type became unreadable | The check follows the object access hook, and covers index keys |
-| Extensions reach sequences, notifications and locks through SQL | `autoinc`, `tcn` and `pgrowlocks` use the C functions, and so see one node's state. `autoinc` repeated values | They are refused |
+| Extensions reach sequences, notifications and locks through SQL | `autoinc`, `tcn` and `pgrowlocks` use the C functions, and so see one node's state. `autoinc` repeated values | They were refused. [The calls are now redirected](library-calls.md) |
 
 ## No mismatch found
 

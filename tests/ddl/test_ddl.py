@@ -197,7 +197,6 @@ def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
 @pytest.mark.parametrize(
     "sql",
     [
-        "CREATE EXTENSION tcn",
         "SELECT lo_create(0)",
         "SELECT pg_current_snapshot()",
         "SELECT txid_status(3)",
@@ -209,7 +208,6 @@ def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
         "DELETE FROM pg_enum WHERE enumlabel = 'new'",
         "UPDATE pg_attribute SET atttypmod = 24 WHERE attname = 'fee'",
         "CREATE EXTENSION amcheck",
-        "CREATE EXTENSION autoinc",
         "CREATE SUBSCRIPTION copy CONNECTION '' PUBLICATION everything WITH (connect = false)",
         "CREATE TABLE on_one_node (id int) USING local_heap",
         "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE_PROVIDER libc LOCALE 'C'",

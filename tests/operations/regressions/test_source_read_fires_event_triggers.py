@@ -119,7 +119,7 @@ def test_unprivileged_role_copies_frozen_schema(shared_cluster: Cluster, server_
     strict=True,
     raises=CommandError,
     reason="other: If a migration's role may not disable the source's event triggers, one that refuses DDL, or that "
-    "writes the table, fails the copy of a table with a stored generated column.",
+    "writes the table, fails the copy of a table with a stored generated column or `xml`.",
 )
 def test_unprivileged_role_copies_generated_column(shared_cluster: Cluster, server_url: str, tmp_path: Path) -> None:
     check_frozen_schema(shared_cluster, server_url, tmp_path, "", GENERATED_COLUMN)

@@ -26,6 +26,7 @@
 //! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 
 pub mod apply;
+pub mod invalidations;
 pub mod locks;
 mod owners;
 pub mod past_queries;
@@ -144,6 +145,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     concurrent_index::restore_user();
     progress::end_transaction(is_committed);
     publish::end_transaction();
+    invalidations::end_transaction();
     peers::end_transaction();
     peer_session::end_transaction(is_committed);
     locks::end_transaction();

@@ -4,6 +4,7 @@ mod expression_role;
 pub mod functions;
 mod generated_columns;
 mod inverted_costs;
+mod libraries;
 mod offload;
 pub mod planner;
 mod replication;
@@ -52,4 +53,5 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     restricted_role::define_settings();
     expression_role::define_settings();
     generated_columns::define_settings();
+    libraries::install_hooks();
 }

@@ -3,11 +3,17 @@
 //! It runs in the postmaster, so every backend inherits the result, and it refuses to start unless an entry is exactly
 //! the expected one. JIT-compiled code does not call through the table, so the executor hook disables compilation.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ptr;
 
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_types::{Result, error};
+
+use crate::pg::ffi::call_guarded;
+use crate::pg::local::BackendLocal;
+use crate::pg::symbols::intercept_function;
 
 pub type BuiltinFunction = unsafe extern "C-unwind" fn(FunctionCallInfo) -> Datum;
 
@@ -29,6 +35,10 @@ unsafe extern "C" {
     static fmgr_builtin_oid_index: u16;
 }
 
+/// The OID and the replacement for each C symbol.
+static REPLACEMENTS: BackendLocal<RefCell<BTreeMap<&CStr, (u32, BuiltinFunction)>>> =
+    BackendLocal::new(RefCell::new(BTreeMap::new()));
+
 /// Makes every call through the entry of `function_oid` reach `replacement`, and returns the original function.
 /// `name` is the entry's C symbol.
 pub fn replace_function(function_oid: u32, name: &CStr, replacement: BuiltinFunction) -> Result<BuiltinFunction> {
@@ -46,7 +56,35 @@ pub fn replace_function(function_oid: u32, name: &CStr, replacement: BuiltinFunc
         .ok_or_else(|| error!(Unsupported, "built-in function {function_oid} is not PostgreSQL's own {name:?}"))?;
     // SAFETY: the entry is part of a constant table, and this is the postmaster.
     unsafe { overwrite_constant(&raw const entry.function, Some(replacement))? };
+    REPLACEMENTS.borrow_mut().entry(entry_name).or_insert((function_oid, replacement));
     Ok(original)
+}
+
+/// Makes other libraries' direct calls of the replaced functions reach the replacements too. None can be added afterwards.
+pub unsafe fn export_replacements() {
+    for (name, (function_oid, replacement)) in REPLACEMENTS.take() {
+        intercept_function(name, move |call| call_directly(function_oid, replacement, call.get_pointer(0)).value());
+    }
+}
+
+/// A replacement identifies its function by `flinfo`, which in a direct call is null or describes the caller.
+unsafe fn call_directly(function_oid: u32, replacement: BuiltinFunction, call: FunctionCallInfo) -> Datum {
+    struct Restoration(FunctionCallInfo, *mut pg_sys::FmgrInfo, pg_sys::Oid);
+
+    impl Drop for Restoration {
+        fn drop(&mut self) {
+            // SAFETY: both descriptors outlive the call.
+            unsafe { ((*(*self.0).flinfo).fn_oid, (*self.0).flinfo) = (self.2, self.1) };
+        }
+    }
+
+    let mut own_info = pg_sys::FmgrInfo { fn_mcxt: pg_sys::CurrentMemoryContext, ..Default::default() };
+    let caller_info = (*call).flinfo;
+    // A set-returning function keeps the address of its caller's descriptor, so that one cannot be copied.
+    (*call).flinfo = if caller_info.is_null() { &raw mut own_info } else { caller_info };
+    let caller_oid = std::mem::replace(&mut (*(*call).flinfo).fn_oid, function_oid.into());
+    let _restoration = Restoration(call, caller_info, caller_oid);
+    call_guarded!(replacement(call))
 }
 
 /// Makes this process look up `function` in `pg_proc`, and so consult `needs_fmgr_hook`. The lookup gives the same entry.

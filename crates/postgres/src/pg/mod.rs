@@ -10,3 +10,4 @@ pub mod interrupt_hook;
 pub mod local;
 pub mod nodes;
 pub mod settings;
+pub mod symbols;

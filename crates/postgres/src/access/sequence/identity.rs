@@ -34,7 +34,7 @@ unsafe fn build_call(function: u32, result_type: Oid, argument: *mut c_void, for
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn replace_next_value(node: *mut Node, context: *mut c_void) -> *mut Node {
+pub unsafe extern "C-unwind" fn replace_next_value(node: *mut Node, context: *mut c_void) -> *mut Node {
     if !has_next_value(node) {
         return node;
     }
@@ -116,13 +116,7 @@ pub unsafe fn run_copy(
     pg_sys::ExecCheckPermissions((*parser).p_rtable, (*parser).p_rteperminfos, true);
     let pg_sys::CopyStmt { filename, is_program, attlist, options, .. } = *statement;
     let copy = pg_sys::BeginCopyFrom(parser, table.0, filter, filename, is_program, None, attlist, options);
-    // PostgreSQL leaves the default of a dropped column uninitialized.
-    for column in get_attributes((*table.0).rd_att).iter().filter(|column| !column.attisdropped) {
-        let default = &mut *waterline_get_copy_defaults(copy).add(column.attnum as usize - 1);
-        if !default.is_null() && has_next_value((**default).expr.cast()) {
-            *default = pg_sys::ExecInitExpr(replace_next_value((**default).expr.cast(), null_mut()).cast(), null_mut());
-        }
-    }
+    replace_copy_defaults(copy, table.0);
     let row_count = pg_sys::CopyFrom(copy);
     pg_sys::EndCopyFrom(copy);
     if !completion.is_null() {
@@ -130,6 +124,16 @@ pub unsafe fn run_copy(
     }
     pg_sys::CommandCounterIncrement();
     true
+}
+
+pub unsafe fn replace_copy_defaults(copy: pg_sys::CopyFromState, table: pg_sys::Relation) {
+    // PostgreSQL leaves the default of a dropped column uninitialized.
+    for column in get_attributes((*table).rd_att).iter().filter(|column| !column.attisdropped) {
+        let default = &mut *waterline_get_copy_defaults(copy).add(column.attnum as usize - 1);
+        if !default.is_null() && has_next_value((**default).expr.cast()) {
+            *default = pg_sys::ExecInitExpr(replace_next_value((**default).expr.cast(), null_mut()).cast(), null_mut());
+        }
+    }
 }
 
 unsafe fn check_file_privilege(statement: &pg_sys::CopyStmt) {

@@ -29,7 +29,7 @@ use waterline_types::record::{CatalogChange, SequenceDefinition, SequenceState};
 use waterline_types::{ErrorKind, Record, SequenceId};
 
 pub use self::added_identity::track_added_identities;
-pub use self::identity::{replace_identity_values, run_copy};
+pub use self::identity::{replace_copy_defaults, replace_identity_values, replace_next_value, run_copy};
 pub use self::keys::{get_volatile_default_columns, is_generated_key};
 pub use self::lock_order::record_key_share_lock;
 pub use self::ordered::{StatementScope, queue_returns, require_checks};
@@ -104,7 +104,7 @@ pub fn set_session_values(values: SessionSequences) {
     SESSION_VALUES.replace(values);
 }
 
-unsafe fn is_shared(relation: pg_sys::Relation) -> bool {
+pub unsafe fn is_shared(relation: pg_sys::Relation) -> bool {
     let class = &*(*relation).rd_rel;
     class.relkind as u8 == pg_sys::RELKIND_SEQUENCE
         && class.relpersistence as u8 != pg_sys::RELPERSISTENCE_TEMP
@@ -187,10 +187,15 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         (*call).isnull = true;
         return Datum::null();
     }
+    take_next_value((get_argument(call, 0) as u32).into(), !identity::is_identity_call(call)).into()
+}
+
+/// Replaces `nextval_internal`.
+#[inline]
+pub unsafe fn take_next_value(oid: Oid, checks_permissions: bool) -> i64 {
     advisory::record_direct_access();
     added_identity::copy_values();
-    let (sequence, checks_permissions) = (open_argument(call), !identity::is_identity_call(call));
-    let oid = (*sequence.0).rd_id;
+    let sequence = OpenRelation::open(oid, pg_sys::RowExclusiveLock);
     let value = if is_shared(sequence.0) {
         if checks_permissions {
             check_privilege(sequence.0, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
@@ -221,7 +226,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
     };
     SESSION_VALUES.borrow_mut().set_value(oid.into(), value);
     SESSION_VALUES.borrow_mut().last_used_oid = oid.into();
-    value.into()
+    value
 }
 
 /// One backend at a time asks the log, so that the node's values ascend. Returns the next value.

@@ -38,14 +38,15 @@ pub unsafe extern "C-unwind" fn begin_scan(
     table: Relation,
     snapshot: pg_sys::Snapshot,
     key_count: c_int,
-    _keys: *mut pg_sys::ScanKeyData,
+    keys: *mut pg_sys::ScanKeyData,
     parallel_scan: pg_sys::ParallelTableScanDesc,
     flags: u32,
 ) -> TableScanDesc {
-    assert!(key_count == 0, "only catalogs get scan keys");
     let base = pg_sys::TableScanDescData {
         rs_rd: table,
         rs_snapshot: snapshot,
+        rs_nkeys: key_count,
+        rs_key: copy_keys(keys, key_count),
         rs_flags: flags,
         rs_parallel: parallel_scan,
         ..Default::default()
@@ -80,13 +81,16 @@ pub unsafe extern "C-unwind" fn end_scan(descriptor: TableScanDesc) {
 #[pg_guard]
 pub unsafe extern "C-unwind" fn restart_scan(
     descriptor: TableScanDesc,
-    _keys: *mut pg_sys::ScanKeyData,
+    keys: *mut pg_sys::ScanKeyData,
     _sets_parameters: bool,
     _allows_strategy: bool,
     _allows_synchronization: bool,
     _allows_page_mode: bool,
 ) {
     let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
+    if !keys.is_null() && base.rs_nkeys > 0 {
+        base.rs_key.copy_from(keys, base.rs_nkeys as usize);
+    }
     state.get().rows = SlotScan::for_table(base.rs_rd, base.rs_parallel.cast(), true);
     state.get().index_union = None;
 }
@@ -118,7 +122,33 @@ pub unsafe extern "C-unwind" fn store_next_row(
     slot: *mut TupleTableSlot,
 ) -> bool {
     let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
-    state.get().rows.store_next_row(base.rs_rd, base.rs_snapshot, direction, slot)
+    while state.get().rows.store_next_row(base.rs_rd, base.rs_snapshot, direction, slot) {
+        if (0..base.rs_nkeys as usize).all(|index| matches_key(&mut *base.rs_key.add(index), slot)) {
+            return true;
+        }
+        pgrx::check_for_interrupts!();
+    }
+    false
+}
+
+/// Only other libraries pass scan keys.
+unsafe fn copy_keys(keys: *mut pg_sys::ScanKeyData, key_count: c_int) -> *mut pg_sys::ScanKeyData {
+    if key_count == 0 {
+        return std::ptr::null_mut();
+    }
+    ffi::copy_slice(std::slice::from_raw_parts(keys, key_count as usize)).as_ptr().cast_mut()
+}
+
+/// `HeapKeyTest` for one key.
+#[cold]
+unsafe fn matches_key(key: &mut pg_sys::ScanKeyData, slot: *mut TupleTableSlot) -> bool {
+    if key.sk_attno < 1 {
+        raise_unsupported("a scan key on a system column", "Use SPI.");
+    }
+    let value = ffi::Datums::from_slot(slot).get(key.sk_attno as usize - 1);
+    value.filter(|_| key.sk_flags as u32 & pg_sys::SK_ISNULL == 0).is_some_and(|value| {
+        pg_sys::FunctionCall2Coll(&mut key.sk_func, key.sk_collation, value, key.sk_argument).value() != 0
+    })
 }
 
 #[pg_guard]

@@ -58,7 +58,7 @@ const FUNCTIONS: [(u32, &CStr); 21] = [
 ];
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct AdvisoryLock {
+pub struct AdvisoryLock {
     /// As in PostgreSQL's lock tag: two halves of the key, and the number of arguments.
     fields: (u32, u32, u16),
     is_shared: bool,
@@ -103,6 +103,18 @@ unsafe fn collect_shards(locks: &BTreeMap<AdvisoryLock, RangeInclusive<u32>>) ->
 }
 
 impl AdvisoryLock {
+    /// Returns `None` unless `tag` is an advisory lock of the current database, and SQL has a function for `mode`.
+    pub unsafe fn from_tag(tag: &pg_sys::LOCKTAG, mode: u32) -> Option<Self> {
+        let fields = (tag.locktag_field2, tag.locktag_field3, tag.locktag_field4);
+        let lock = Self { fields, is_shared: mode == pg_sys::ShareLock };
+        let get_header = |tag: &pg_sys::LOCKTAG| (tag.locktag_field1, tag.locktag_type, tag.locktag_lockmethodid);
+        (get_header(tag) == get_header(&lock.to_tag()) && lock.get_local_mode() as u32 == mode).then_some(lock)
+    }
+
+    pub unsafe fn is_held_locally(self) -> bool {
+        pg_sys::LockHeldByMe(&self.to_tag(), self.get_local_mode(), false)
+    }
+
     unsafe fn to_tag(self) -> pg_sys::LOCKTAG {
         pg_sys::LOCKTAG {
             locktag_field1: pg_sys::MyDatabaseId.into(),
@@ -152,6 +164,51 @@ impl AdvisoryLock {
         }
         result.map(drop)
     }
+
+    /// Returns false if `is_try` is set and another session has the lock.
+    pub unsafe fn acquire(self, is_session_lock: bool, is_try: bool) -> bool {
+        // The waits of earlier inserts must precede this lock.
+        prepare_side_effect(SideEffect::Permanent);
+        crate::ddl::release::register_callback();
+        let (tag, mode) = (self.to_tag(), self.get_local_mode());
+        let try_local_lock = || pg_sys::LockAcquire(&tag, mode, is_session_lock, true) != LOCKACQUIRE_NOT_AVAIL;
+        let result = if is_try {
+            // The local lock of a try that storage refuses would make another session's try fail.
+            match self.acquire_in_storage(WaitPolicy::NoWait) {
+                Ok(()) => Ok(try_local_lock()),
+                Err(error) if error.kind == ErrorKind::LockNotAvailable => Ok(false),
+                Err(error) => Err(error),
+            }
+        } else {
+            let has_waited = !try_local_lock();
+            if has_waited {
+                prepare_wait();
+                pg_sys::LockAcquire(&tag, mode, is_session_lock, false);
+            }
+            let release_local_lock = || _ = pg_sys::LockRelease(&tag, mode, is_session_lock);
+            let result = match self.acquire_in_storage(if has_waited { get_wait_policy() } else { WaitPolicy::NoWait })
+            {
+                Err(error) if error.kind == ErrorKind::LockNotAvailable && !has_waited => {
+                    // An error of the barrier must not leave a session lock behind.
+                    if let Err(error) = std::panic::catch_unwind(|| prepare_wait()) {
+                        release_local_lock();
+                        std::panic::resume_unwind(error);
+                    }
+                    self.acquire_in_storage(get_wait_policy())
+                }
+                result => result,
+            };
+            result.inspect_err(|_| release_local_lock()).map(|()| true)
+        };
+        if !matches!(result, Ok(true)) {
+            release_unheld_locks();
+            return result.or_raise();
+        }
+        // The next statement must see what the previous holder committed.
+        crate::transaction::snapshot::discard_position();
+        super::count_cluster_lock();
+        true
+    }
 }
 
 #[pg_guard]
@@ -159,64 +216,30 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     let function_oid = get_builtin_oid((*(*call).flinfo).fn_oid);
     let index = FUNCTIONS.iter().position(|&(oid, _)| oid == function_oid).expect("the function is an advisory one");
     let (original, name) = (ORIGINALS.borrow()[index], FUNCTIONS[index].1.to_string_lossy());
-    // The waits of earlier inserts must precede this lock or its release.
-    prepare_side_effect(SideEffect::Permanent);
     if name.contains("_unlock") {
-        QUERY_COUNT.set(QUERY_COUNT.get() - u64::from(IS_LAST_QUERY_COUNTED.take()));
-        // The statement may still read, and its snapshot must not include a commit of the lock's next holder.
-        if holds_lock() && MAY_STATEMENT_SCAN.get() {
-            prepare_wait();
-        }
-        check_locks_before_release();
-        let result = call_guarded!(original(call));
-        release_unheld_locks();
-        return result;
+        return release_locks(|| call_guarded!(original(call)));
     }
     let fields = match (*call).args.as_slice((*call).nargs as usize) {
         [key] => ((key.value.value() >> 32) as u32, key.value.value() as u32, 1),
         keys => (keys[0].value.value() as u32, keys[1].value.value() as u32, 2),
     };
-    let lock = AdvisoryLock { fields, is_shared: name.contains("_shared_") };
-    crate::ddl::release::register_callback();
-    let is_try = name.contains("_try_");
-    let result = if is_try {
-        // The local lock of a try that storage refuses would make another session's try fail.
-        match lock.acquire_in_storage(WaitPolicy::NoWait) {
-            Ok(()) => Ok(call_guarded!(original(call))),
-            Err(error) if error.kind == ErrorKind::LockNotAvailable => Ok(false.into()),
-            Err(error) => Err(error),
-        }
-    } else {
-        let (tag, mode, is_session_lock) = (lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
-        let has_waited = pg_sys::LockAcquire(&tag, mode, is_session_lock, true) == LOCKACQUIRE_NOT_AVAIL;
-        if has_waited {
-            prepare_wait();
-            call_guarded!(original(call));
-        }
-        let release_local_lock = || _ = pg_sys::LockRelease(&tag, mode, is_session_lock);
-        let result = match lock.acquire_in_storage(if has_waited { get_wait_policy() } else { WaitPolicy::NoWait }) {
-            Err(error) if error.kind == ErrorKind::LockNotAvailable && !has_waited => {
-                // An error of the barrier must not leave a session lock behind.
-                if let Err(error) = std::panic::catch_unwind(|| prepare_wait()) {
-                    release_local_lock();
-                    std::panic::resume_unwind(error);
-                }
-                lock.acquire_in_storage(get_wait_policy())
-            }
-            result => result,
-        };
-        result.inspect_err(|_| release_local_lock()).map(|()| Datum::null())
-    };
-    let result = match result {
-        Ok(result) if !is_try || result.value() != 0 => result,
-        refusal => {
-            release_unheld_locks();
-            return refusal.or_raise();
-        }
-    };
-    // The next statement must see what the previous holder committed.
-    crate::transaction::snapshot::discard_position();
-    super::count_cluster_lock();
+    let (lock, is_try) = (AdvisoryLock { fields, is_shared: name.contains("_shared_") }, name.contains("_try_"));
+    let is_granted = lock.acquire(!name.contains("_xact_"), is_try);
+    if is_try { is_granted.into() } else { Datum::null() }
+}
+
+/// Calls `release_local_locks`, and releases the same locks in storage.
+pub unsafe fn release_locks<T>(release_local_locks: impl FnOnce() -> T) -> T {
+    // The waits of earlier inserts must precede the release.
+    prepare_side_effect(SideEffect::Permanent);
+    QUERY_COUNT.set(QUERY_COUNT.get() - u64::from(IS_LAST_QUERY_COUNTED.take()));
+    // The statement may still read, and its snapshot must not include a commit of the lock's next holder.
+    if holds_lock() && MAY_STATEMENT_SCAN.get() {
+        prepare_wait();
+    }
+    check_locks_before_release();
+    let result = release_local_locks();
+    release_unheld_locks();
     result
 }
 
@@ -314,8 +337,8 @@ pub unsafe fn require_held_locks() {
 pub unsafe fn release_unheld_locks() {
     let Ok(mut slot) = SESSION.try_borrow_mut() else { return };
     let Some(Session { storage, locks }) = &mut *slot else { return };
-    let is_held = |lock: &AdvisoryLock| pg_sys::LockHeldByMe(&lock.to_tag(), lock.get_local_mode(), false);
-    let released: Vec<_> = locks.extract_if(.., |lock, _| !is_held(lock)).map(|(_, numbers)| numbers).collect();
+    let released: Vec<_> =
+        locks.extract_if(.., |lock, _| !lock.is_held_locally()).map(|(_, numbers)| numbers).collect();
     let result = if locks.is_empty() {
         block_on(storage.rollback())
     } else {

@@ -37,6 +37,7 @@ pub enum LockKind {
     DatabaseName,
     ConcurrentStatement,
     ReferencedByDetach,
+    WorkerTerm,
 }
 
 /// The tables whose writers the current transaction has excluded.

@@ -26,7 +26,7 @@ use crate::ddl::locks::dependencies;
 use crate::ddl::locks::{self, APPLY_LOCK, HeldLock};
 use crate::ddl::peers::{self, PeerRequest};
 use crate::ddl::statements::{concurrent_index, databases, refusals, remote_dependents};
-use crate::ddl::statistics;
+use crate::ddl::{invalidations, statistics};
 use crate::pg::ffi::with_temporary_context;
 use crate::pg::local::BackendLocal;
 use crate::transaction;
@@ -56,10 +56,7 @@ pub unsafe fn prepare_commit() {
     concurrent_index::restore_user();
     locks::missed::check_locks_were_kept();
     crate::ddl::statistics::prepare_commit();
-    if (capture::may_have_changes() || remote_dependents::has_owner_changes())
-        && pg_sys::IsUnderPostmaster
-        && !progress::is_advancing()
-    {
+    if (capture::may_have_changes() || needs_entry()) && pg_sys::IsUnderPostmaster && !progress::is_advancing() {
         // Reading TOAST values requires an active snapshot.
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
         with_temporary_context(|| publish_changes());
@@ -127,6 +124,13 @@ unsafe fn publish_locks() {
     }
 }
 
+/// Returns whether the transaction appends a history entry even if that has no rows. Other nodes commit a change of their
+/// temporary objects only together with one.
+#[inline]
+fn needs_entry() -> bool {
+    remote_dependents::has_owner_changes() || invalidations::is_publication_requested()
+}
+
 fn add_catalog_change(change: CatalogChange) {
     transaction::with(|storage| {
         storage.add_catalog_change(change);
@@ -140,9 +144,7 @@ unsafe fn publish_changes() {
     object_ids::check_leased(&list_new_oids(&captured));
     descriptors::discard_temporary_storage(&captured);
     local_objects::remove_local_rows(&mut captured);
-    // Other nodes commit a change of their temporary objects only together with an entry, which may be empty.
-    let has_owner_changes = remote_dependents::has_owner_changes();
-    if captured.is_empty() && !has_owner_changes {
+    if captured.is_empty() && !needs_entry() {
         return;
     }
     captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
@@ -159,7 +161,7 @@ unsafe fn publish_changes() {
     let writer_locks = ddl_locks.iter().filter(|lock| lock.excludes_writers());
     let altered_relations: BTreeSet<_> = writer_locks.filter_map(HeldLock::get_relation_oid).collect();
     let has_only_statistics = cluster_locks.is_empty()
-        && !has_owner_changes
+        && !needs_entry()
         && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
     // The transfer can take minutes, for which the lock of the head would stop all other DDL.
     if transaction::with_active(|storage| storage.may_send_files()) == Some(true) {

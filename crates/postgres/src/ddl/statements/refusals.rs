@@ -115,11 +115,7 @@ fn check_extension(name: &str) {
         // They would report a stored relation as corrupt or empty.
         "amcheck" | "pageinspect" | "pg_freespacemap" | "pg_prewarm" | "pg_surgery" | "pg_visibility"
         | "pgrowlocks" | "pgstattuple" => "It reads heap and btree pages, which stored tables do not have.",
-        // It calls the C function `nextval`, which counts in this node's copy of the sequence.
-        "autoinc" => "It would repeat the values of a sequence. Use an identity column.",
         "pg_walinspect" => "It reads a compute node's WAL, which has no stored rows.",
-        // It calls the C function `Async_Notify`.
-        "tcn" => "Its notifications would reach no listener. Call pg_notify in a PL/pgSQL trigger.",
         _ => return,
     };
     raise_unsupported(format_args!("the extension {name}"), hint)

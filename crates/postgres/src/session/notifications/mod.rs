@@ -37,7 +37,7 @@ pub unsafe fn install_hooks() {
     ]);
 }
 
-unsafe fn add_notification(channel: String, payload: String) {
+pub unsafe fn add_notification(channel: String, payload: String) {
     let problem = match () {
         () if channel.is_empty() => "channel name cannot be empty",
         () if channel.len() >= pg_sys::NAMEDATALEN as usize => "channel name too long",

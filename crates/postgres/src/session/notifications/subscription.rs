@@ -19,7 +19,7 @@ use crate::session::client::get_client;
 use crate::session::gateway::{call_gateway, exchange_messages};
 use crate::transaction::snapshot;
 
-pub(super) enum Action {
+pub enum Action {
     Listen(String),
     Unlisten(String),
     UnlistenAll,
@@ -48,7 +48,7 @@ pub fn set_listener_encoding(encoding: Option<i32>) {
     LISTENER_ENCODING.set(encoding);
 }
 
-pub(super) unsafe fn add_action(action: Action) {
+pub unsafe fn add_action(action: Action) {
     if matches!(action, Action::Listen(_)) || LISTENER_ENCODING.get().is_some() || !PENDING_ACTIONS.borrow().is_empty()
     {
         PENDING_ACTIONS.borrow_mut().push((pg_sys::GetCurrentSubTransactionId(), action));

@@ -32,6 +32,7 @@ pub const CATALOG_ROWS: TableId = TableId(1);
 pub const HISTORY: TableId = TableId(2);
 /// The address of each compute node, by name. Format 3 also stored rows under the key prefix 1, which nothing reads.
 /// From cluster version 5, the key 2 has the signing key of the names of slots' snapshots.
+/// The key prefix 3 has the term of each library's background workers.
 pub const NODES: TableId = TableId(3);
 /// Has no rows. Its keys name cluster-wide locks.
 pub const LOCKS: TableId = TableId::OBJECT_LOCKS;
@@ -86,7 +87,7 @@ fn get_head_key() -> Bytes {
     encode_key(&[1])
 }
 
-fn decode_row<T: serde::de::DeserializeOwned>(row: &[u8]) -> Result<T> {
+pub fn decode_row<T: serde::de::DeserializeOwned>(row: &[u8]) -> Result<T> {
     match RowReader::new(row).collect::<Result<Vec<_>>>()?[..] {
         [Value::Int(FORMAT_VERSION), Value::Bytes(payload)] => Ok(postcard::from_bytes(payload)?),
         _ => Err(error!(Unsupported, "the stored catalog is not in format {FORMAT_VERSION}; upgrade this node")),
