@@ -99,9 +99,10 @@ def test_new_grant_rewrites_dropped_column_and_its_removal_stops_reads(cluster: 
     open_file = open_bucket(cluster, key).open_input_file(path)
     assert open_file.read_at(4, 0) == b"PAR1"
     grant_schema(cluster, "ledger", "schema_of_bob")
-    wait_until(lambda: not read_column(cluster, key, path, "id"), "the revocation")
+    # PyArrow reports an error only if the read's buffer can hold its text, so each read is of the whole file.
     with pytest.raises(OSError, match="ACCESS_DENIED"):
-        open_file.read_at(open_file.size(), 0)
+        wait_until(lambda: not open_file.read_at(open_file.size(), 0), "the revocation")
+    assert read_column(cluster, key, path, "id") == []
 
 
 def test_user_reads_no_column_that_was_dropped_before_the_grant(cluster: Cluster) -> None:
