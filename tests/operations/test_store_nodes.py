@@ -156,6 +156,18 @@ def test_emptied_node_never_serves(store: Cluster, lost_path: str) -> None:
     check_objects(connect_store(store, "object-store-1"))
 
 
+def test_node_emptied_while_running_reports_no_object_as_absent(store: Cluster) -> None:
+    client, key = connect_store(store, "object-store"), min(list_stored_keys(store, "object-store-1"))
+    shutil.rmtree(store.directory / "object-store-1/objects" / BUCKET)
+    with pytest.raises(minio.S3Error, match=r"ServiceUnavailable.*object-store-1"):
+        client.get_object(BUCKET, key)
+    with pytest.raises(minio.S3Error, match="was removed"):
+        client.put_object(BUCKET, key, io.BytesIO(), 0)
+    assert list_keys(client) == KEYS
+    with pytest.raises(CommandError, match="Restore it from a copy"):
+        store.restart_node("object-store-1")
+
+
 def test_emptied_node_waits_while_no_other_answers(store: Cluster) -> None:
     store.kill_node(*STORE_NAMES)
     store.delete_node_data("object-store")

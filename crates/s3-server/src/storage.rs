@@ -181,6 +181,10 @@ impl Storage {
             let version = ObjectVersion::read_from(staged.as_file())?;
             {
                 let _directory_guard = self.directory_lock.lock();
+                // If it were created again, the next start would not detect the lost objects.
+                if !self.bucket_directory.is_dir() {
+                    return Err(io::Error::other(format!("{} was removed", self.bucket_directory.display())));
+                }
                 create_directory_durably(directory)?;
             }
             remove_checksums_durably(&checksum_path)?;
@@ -237,7 +241,14 @@ impl Storage {
             _ => {
                 // An overwrite or delete is in progress. Its lock is released once it is durable.
                 let _key_guard = self.lock_key(key);
-                open_file()
+                let opened: io::Result<_> = open_file();
+                let is_missing = opened.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+                // A node of several must not report as absent what its disk has lost.
+                if is_missing && self.topology.nodes.len() > 1 && self.index.read().contains_key(key) {
+                    let name = &self.topology.nodes[self.topology.own_index].name;
+                    return Err(s3_error!(ServiceUnavailable, "the file of {key} was removed from the node {name}"));
+                }
+                opened
             }
         };
         opened.map_err(|error| match error.kind() {
