@@ -7,6 +7,7 @@ import sys
 import urllib.error
 from typing import Any
 
+import minio
 import pytest
 
 from harness import Cluster, wait_until
@@ -132,6 +133,31 @@ def test_user_reads_no_column_that_was_dropped_before_the_grant(cluster: Cluster
     for engine in CATALOG_ENGINES:
         with attach_engine(cluster, engine, "--user=ana") as reader:
             assert reader.read_rows("staff") == [(1,)]
+
+
+def test_range_beyond_the_file_is_no_outage(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE ranges AS SELECT 1 AS id")
+    key, [path] = parse_vended_key(load_table(cluster, "ranges")["config"]), list_files(cluster, "ranges")
+    store, address = cluster.get_config()["object_store"], get_address(cluster, "metadata-0")
+    client = minio.Minio(address, key["access_key_id"], key["secret_access_key"], region=store["region"], secure=False)
+    path = f"{store.get('prefix', '')}/{path}".lstrip("/")
+    size_bytes = client.stat_object(store["bucket"], path).size
+    assert client.get_object(store["bucket"], path, offset=size_bytes - 4, length=8).data == b"PAR1"
+    with pytest.raises(minio.S3Error, match="InvalidRange"):
+        client.get_object(store["bucket"], path, offset=size_bytes)
+
+
+def test_snapshot_is_evicted_after_the_longest_scan(start_cluster) -> None:
+    cluster: Cluster = start_cluster({"settings.max_scan_seconds": 4}, computes=1)
+    cluster.query("CREATE TABLE numbers AS SELECT 7 AS value")
+    cluster.tier()
+
+    def count_snapshots() -> float | None:
+        return cluster.get_metrics("metadata-0").get("waterline_catalog_cached_snapshots")
+
+    wait_until(lambda: cluster.query("FROM numbers", "duckdb") == [(7,)] and count_snapshots(), "a cached snapshot")
+    wait_until(lambda: count_snapshots() == 0, "the eviction")
+    assert cluster.query("FROM numbers", "duckdb") == [(7,)]
 
 
 def test_python_engines_trust_the_endpoint_with_tls(start_cluster) -> None:

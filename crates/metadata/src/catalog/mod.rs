@@ -81,6 +81,6 @@ pub async fn serve_catalog(
         never = probe_store => match never {},
         result = rest::serve_requests(listener, catalog.clone(), s3_endpoint.build_service()) => Ok(result?),
         never = catalog.positions.track_freshness(&context) => match never {},
-        never = catalog.publisher.collect_garbage_periodically(check_bucket) => match never {},
+        never = catalog.publisher.collect_garbage_periodically(&catalog.snapshots, check_bucket) => match never {},
     }
 }

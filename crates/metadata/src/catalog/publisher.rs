@@ -28,7 +28,7 @@ use super::ClientLibrary;
 use super::avro::{FileEntry, ManifestEntry, encode_manifest, encode_manifest_list};
 use super::copies::{Copies, needs_copies};
 use super::positions::ResolvedPosition;
-use super::snapshot_index::{KeySet, Snapshot, SnapshotName};
+use super::snapshot_index::{KeySet, Snapshot, SnapshotIndex, SnapshotName};
 use super::table::{FileGroup, PublishedTable, TableSource, build_delete_entry, get_copy_prefix};
 
 const CACHED_TABLE_COUNT: usize = 1024;
@@ -287,10 +287,13 @@ impl Publisher {
     /// `check_bucket` fails unless the bucket is this cluster's, since another may allow longer scans.
     pub(super) async fn collect_garbage_periodically<F: Future<Output = Result<()>>>(
         &self,
+        snapshots: &SnapshotIndex,
         check_bucket: impl Fn() -> F,
     ) -> Infallible {
         loop {
             tokio::time::sleep(self.get_reuse_period().max(Duration::from_secs(1))).await;
+            self.tables.retain(|_, table| table.expires_at > Instant::now());
+            snapshots.evict_snapshots(self.get_reuse_period() + self.max_scan_duration);
             if let Err(error) = async {
                 check_bucket().await?;
                 self.collect_garbage(SystemTime::now()).await

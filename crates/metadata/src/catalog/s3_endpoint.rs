@@ -111,6 +111,8 @@ impl S3Endpoint {
                 object_store::Error::NotFound { .. } => s3_error!(NoSuchKey, "{key} is older than the retention"),
                 object_store::Error::Precondition { .. } => s3_error!(PreconditionFailed),
                 object_store::Error::NotModified { .. } => s3_error!(NotModified),
+                // The crate has no variant for status 416.
+                _ if cause.to_string().contains("<Code>InvalidRange</Code>") => s3_error!(InvalidRange),
                 _ => {
                     self.has_failed.notify_one();
                     report_outage(convert_store_error(format_args!("reading {key}"), &cause))

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -87,6 +88,7 @@ pub struct Snapshot {
     /// One set for each manifest and its files, which snapshots share, and one for the two objects above them.
     key_sets: Vec<Arc<KeySet>>,
     tables: BTreeSet<TableId>,
+    created_at: Instant,
 }
 
 impl Snapshot {
@@ -95,7 +97,7 @@ impl Snapshot {
             [METADATA_NAME, MANIFEST_LIST_NAME].map(|pattern| format!("{root_uri}/{}", pattern.format_path(name)));
         key_sets.push(Arc::new(KeySet::from_uris(root_uri, uris.iter())));
         let tables = key_sets.iter().flat_map(|keys| &keys.tables).copied().collect();
-        Self { name, rule, key_sets, tables }
+        Self { name, rule, key_sets, tables, created_at: Instant::now() }
     }
 }
 
@@ -116,6 +118,12 @@ impl SnapshotIndex {
     /// Saves the first read on this node from loading `snapshot`.
     pub fn insert_snapshot(&self, snapshot: Arc<Snapshot>) {
         self.snapshots.insert(snapshot.name, snapshot);
+    }
+
+    /// A snapshot holds 16 bytes for each file of its table, so the cache's entry count does not bound its memory.
+    pub fn evict_snapshots(&self, max_age: Duration) {
+        self.snapshots.retain(|_, snapshot| snapshot.created_at.elapsed() < max_age);
+        metrics::gauge!("waterline_catalog_cached_snapshots").set(self.snapshots.len() as f64);
     }
 
     /// Returns whether credentials that `principal` got with the snapshot `name` may read `key`.
