@@ -8,7 +8,7 @@ A model that did not write [the endpoint](analytics-credentials.md) read it, and
 | A partitioned table with a partition outside the grant, under the prefix `a b/é+%20x`, on three store nodes | DuckDB, PyIceberg, Polars and ClickHouse had the expected counts |
 | `DETACH`, a rename, a purge and a restart of the metadata node, between two scans of a loaded table | DuckDB and PyIceberg had the same count as before |
 | The second metadata node after the first was killed; two pins, one inside a fold, of a table and its partition in one DuckDB query | The expected counts |
-| Table names with quotes, slashes, `#`, `%` and non-ASCII letters; DuckDB with TLS | Held |
+| Table names with quotes, slashes, `#`, `%` and non-ASCII letters; DuckDB and ClickHouse with TLS | Held |
 | 300 stalled reads of an 8.6 MB file | A fold took 0.4 s. One read finished after 13 s of stalling, and one after a restart of the store. The node grew by 434 MB; the number of reads has no limit |
 | Ranges and conditions | [A range beyond the file was an outage](../bugs/catalog_reports_invalid_range_as_outage.md) |
 | Reading the index | [Expired snapshots stayed in memory](../bugs/catalog_keeps_expired_snapshots.md) |
@@ -16,4 +16,4 @@ A model that did not write [the endpoint](analytics-credentials.md) read it, and
 
 The guide said that a user with grants reads no dropped column. A grant includes the retained positions before the drop, and the guide now says so.
 
-**Not tried:** Trino, ClickHouse with TLS, a load balancer, and a scan of 30 minutes.
+**Not tried:** Trino, a load balancer, and a scan of 30 minutes.

@@ -12,6 +12,7 @@ A model that did not write [the store of several nodes](store-of-several-nodes.m
 | The bucket's directory removed under a running node | [404, and a short listing after a restart](../bugs/running_store_node_hides_lost_objects.md) |
 | 280 rounds of inserts, updates and deletes of random UUIDs, with a store node restarted every 40 | Three engines matched a model, `verify` passed, and compaction stopped after 132 jobs |
 | Tables of 3,000, 60,000 and 100,000 UUIDs, written by this build at cluster version 5, then a rollback | b3081022 detected all 1,501 duplicate keys of each, deleted rows, and passed `verify` |
+| A restore from three store nodes to two, and then one in place | Every engine had the same rows after the first, and PostgreSQL after the second |
 
 **Still undetected,** and in the manual:
 
