@@ -2,6 +2,7 @@
 
 from contextlib import ExitStack
 
+import psycopg
 import pytest
 
 from harness import Cluster
@@ -24,6 +25,9 @@ LOGINS = [
 STATEMENTS = [SHOW, "SET application_name = first", SHOW, "RESET application_name", SHOW]
 STATEMENTS += ["BEGIN; SET LOCAL application_name = block", SHOW, "COMMIT", SHOW]
 STATEMENTS += ["SET application_name = other", "DISCARD ALL", SHOW]
+LOGIN_TRIGGER = """CREATE FUNCTION rename_session() RETURNS event_trigger LANGUAGE plpgsql
+    AS $$ BEGIN SET application_name = renamed; END $$;
+CREATE EVENT TRIGGER rename_session ON login EXECUTE FUNCTION rename_session()"""
 
 
 @pytest.fixture(scope="module")
@@ -60,3 +64,18 @@ def list_replies(url: str) -> list[object]:
 def test_each_session_has_its_own_default(shared_cluster: Cluster) -> None:
     with run_stock_postgres() as stock_url:
         assert list_replies(shared_cluster.get_postgres_url()) == list_replies(stock_url)
+
+
+def test_login_trigger_changes_the_name(shared_cluster: Cluster) -> None:
+    def list_login_reports(url: str) -> list[list[bytes]]:
+        with psycopg.connect(url, autocommit=True) as administrator:
+            administrator.execute(LOGIN_TRIGGER)
+            try:
+                with WireClient(url) as first, WireClient(url) as second:
+                    replies = [first.log_in(application_name="first"), second.log_in(application_name="second")]
+            finally:
+                administrator.execute("DROP FUNCTION rename_session CASCADE")
+        return [[body for _, body in reply if body.startswith(b"application_name\0")] for reply in replies]
+
+    with run_stock_postgres() as stock_url:
+        assert list_login_reports(shared_cluster.get_postgres_url()) == list_login_reports(stock_url)

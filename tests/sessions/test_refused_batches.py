@@ -107,6 +107,21 @@ def test_canceled_start_of_a_block_fails_that_block(shared_cluster: Cluster, cli
     assert run_batch(client, build_query("COMMIT")) == ["ROLLBACK", "I"]
 
 
+@pytest.mark.parametrize(("timeout_ms", "expected_reply"), [(1000, ["57014", "E"]), (0, ["53300"])])
+def test_failure_in_a_queue_rolls_back_a_detached_block(
+    shared_cluster: Cluster, client: WireClient, timeout_ms: int, expected_reply: list[str]
+):
+    batch = build_query(f"BEGIN; {INSERT}; SET LOCAL statement_timeout = {timeout_ms}")
+    assert run_batch(client, batch) == ["BEGIN", "INSERT 0 1", "SET", "T"]
+    with hold_all_backends(shared_cluster):
+        assert run_batch(client, build_query("SELECT")) == expected_reply
+    # This waits for the block's table lock, which its client has not released.
+    shared_cluster.query("BEGIN; SET LOCAL lock_timeout = '60s'; LOCK items; COMMIT")
+    if timeout_ms:
+        assert run_batch(client, build_query("SELECT")) == ["25P02", "E"]
+        assert run_batch(client, build_query("COMMIT")) == ["ROLLBACK", "I"]
+
+
 def test_prepared_rollback_needs_no_backend(shared_cluster: Cluster, client: WireClient):
     with expire_statements(shared_cluster, client):
         for rollback in build_call("ROLLBACK", "end"), build_bind("end") + build_execute():

@@ -27,7 +27,12 @@ CREATE DOMAIN tenant_id AS int CHECK (VALUE = get_tenant());
 CREATE TYPE tenant_row AS (id int);
 CREATE FUNCTION convert_row(tenant_row) RETURNS int LANGUAGE sql STABLE RETURN ($1).id + get_tenant();
 CREATE CAST (tenant_row AS int) WITH FUNCTION convert_row AS ASSIGNMENT;
-CREATE FUNCTION cast_row(value tenant_row) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN value; END $$"""
+CREATE FUNCTION cast_row(value tenant_row) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN value; END $$;
+CREATE TYPE ranked_row AS (id int);
+CREATE FUNCTION compare_rows(first ranked_row, second ranked_row) RETURNS int LANGUAGE plpgsql IMMUTABLE
+    AS $$ BEGIN RETURN (first.id - second.id) * (2 * current_setting('app.tenant')::int - 1); END $$;
+CREATE OPERATOR CLASS ranked_order DEFAULT FOR TYPE ranked_row USING btree
+    AS FUNCTION 1 compare_rows(ranked_row, ranked_row)"""
 COUNT_PLANS = "SELECT coalesce(sum(plans), 0), coalesce(sum(calls), 0) FROM pg_stat_statements WHERE query LIKE %s"
 
 
@@ -79,6 +84,7 @@ def test_immutable_function_keeps_plans(shared_cluster: Cluster, sessions):
         "%(tenant)s::int::tenant_id",
         "current_setting('app.tenant')::int::tenant_id + %(zero)s",
         "cast_row(ROW(0))",
+        "(greatest('(0)'::ranked_row, '(1)')).id",
     ],
 )
 def test_folded_value_stays_in_its_session(sessions, expression: str):
@@ -117,6 +123,18 @@ def test_pg_stat_statements_counts_cached_statements(shared_cluster: Cluster, se
         run_statements()
         assert list_entries() == expected_entries
         assert count_plans_and_calls(shared_cluster, "SELECT name%")[0] <= ROUND_COUNT // 2
+
+
+@pytest.mark.parametrize("has_parameters", [False, True], ids=["simple", "unnamed"])
+def test_pg_stat_statements_stores_no_literal(shared_cluster: Cluster, sessions, has_parameters: bool):
+    """One of the executions builds the generic plan, while the statement has no entry."""
+    sql = "SELECT 'secret', name FROM items WHERE id = {}"
+    arguments = (sql.format("%s"), [1]) if has_parameters else (sql.format(1),)
+    for _ in range(10):
+        shared_cluster.query("SELECT pg_stat_statements_reset()")
+        sessions[0].execute(*arguments, prepare=False)
+        [(text,)] = shared_cluster.query("SELECT query FROM pg_stat_statements WHERE query ~ 'FROM items'")
+        assert "secret" not in text
 
 
 def test_cached_statement_reports_its_query_id(shared_cluster: Cluster, sessions):

@@ -3,7 +3,8 @@
 //! PostgreSQL replaces a call of an immutable function on constants by its result, in plans, domain constraints and PL/pgSQL's
 //! casts. Applications declare functions immutable that read a setting, the role or a table.
 //!
-//! **Invariant.** Every such call marks the caches as private, unless its result only enters a plan that runs once.
+//! **Invariant.** Every such call marks the caches as private, unless its result only enters a plan that runs once. The exception is
+//! the function of an operator class that a built-in function calls through the type cache, which reaches no hook.
 
 use std::cell::Cell;
 use std::ffi::CStr;

@@ -150,6 +150,13 @@ pub unsafe fn is_stateless_function(function_oid: Oid) -> bool {
     get_function_class(function_oid) == FunctionClass::Stateless
 }
 
+unsafe fn check_folding(function_oid: Oid, class: FunctionClass) {
+    // A SET clause can put a foldable function into a later class.
+    if class >= FunctionClass::Foldable && function_oid.to_u32() >= pg_sys::FirstNormalObjectId {
+        pool::constant_folding::observe_prepared_call();
+    }
+}
+
 fn prepare_effects(class: FunctionClass) {
     if class >= FunctionClass::Unrepeatable {
         prepare_side_effect(SideEffect::Unrepeatable);
@@ -178,6 +185,8 @@ pub unsafe fn check_result_relations(state: *mut pg_sys::EState) {
 /// Must run before the call of a function that is not built in.
 pub unsafe fn prepare_call(function_oid: Oid) {
     let class = get_function_class(function_oid);
+    // PostgreSQL reports only the look-up of the comparison function of GREATEST and LEAST.
+    check_folding(function_oid, class);
     prepare_effects(class);
     if class == FunctionClass::NeedsBackend {
         crate::transaction::snapshot::disable_position_reuse();
@@ -228,10 +237,7 @@ unsafe extern "C-unwind" fn observe_access(
         if class != FunctionClass::Stateless {
             executor::forbid_reuse();
         }
-        // A SET clause can put a foldable function into a later class.
-        if class >= FunctionClass::Foldable && object.to_u32() >= pg_sys::FirstNormalObjectId {
-            pool::constant_folding::observe_prepared_call();
-        }
+        check_folding(object, class);
         prepare_effects(class);
         if class >= FunctionClass::Unrepeatable {
             prepare_side_effect(SideEffect::Ordered);

@@ -156,21 +156,22 @@ pub unsafe fn resolve_stub(analysis: Analysis, run_other_hooks: impl Fn(Analysis
     pg_sys::pgstat_report_activity(pg_sys::BackendState::STATE_RUNNING, text);
     set_substitute(None);
     run_other_hooks(analysis);
-    let substitute = find_substitute(&statement);
-    if let Some(Substitute { entry, .. }) = &substitute
-        && let Some(identity) = &entry.identity
-    {
-        identity.report_analysis(analysis, (*entry.source).query_string, run_other_hooks);
-    }
+    let substitute = find_substitute(&statement, |entry| {
+        if let Some(identity) = &entry.identity {
+            identity.report_analysis(analysis, (*entry.source).query_string, run_other_hooks);
+        }
+    });
     set_substitute(substitute.or_else(|| analyze_text(&statement, CStr::from_ptr(text), analysis.query)));
 }
 
-unsafe fn find_substitute(statement: &Statement) -> Option<Substitute> {
+/// Calls `report_analysis` before it plans the entry, since `pg_stat_statements` would otherwise store the text with its literals.
+unsafe fn find_substitute(statement: &Statement, report_analysis: impl FnOnce(&Entry)) -> Option<Substitute> {
     let entry = store::lock_and_validate(&statement.key, |entry| statement.matches_entry(entry))?;
     let (parameters, null_numbers) = match &statement.form {
         Form::Simple { literals } => (entry.literals.convert_literals(&statement.text, literals)?, Some(&[][..])),
         Form::Parse { null_numbers, .. } => (null_mut(), null_numbers.as_deref()),
     };
+    report_analysis(&entry);
     // Planning fixes the position of a transaction's snapshot, and omits the indexes that are newer than it.
     let may_be_generic = null_numbers.is_some()
         && pg_sys::plan_cache_mode != pg_sys::PlanCacheMode::PLAN_CACHE_MODE_FORCE_CUSTOM_PLAN as c_int
