@@ -75,7 +75,7 @@ def attach_history(cluster: Cluster, parameters: Parameters) -> None:
     """The cluster must have none of the workload's tables."""
     send_proxy_request(cluster)
     schema = (WORKLOAD_DIRECTORY / "schema.sql").read_text()
-    schema = re.sub(rf"(TABLE|INDEX|ON) (?=({'|'.join(TABLE_NAMES)}))", rf"\1 {TABLE_PREFIX}", schema)
+    schema = re.sub(rf"(TABLE|ON) (?=({'|'.join(TABLE_NAMES)}))", rf"\1 {TABLE_PREFIX}", schema)
     cluster.query(schema)
     cluster.tier()
     with ThreadPoolExecutor(len(TABLE_NAMES)) as executor:
@@ -93,7 +93,6 @@ def attach_history(cluster: Cluster, parameters: Parameters) -> None:
     order_count, customer_count, is_aged = dataclasses.astuple(parameters)
     cluster.query(f"""
         {renames}
-        ALTER INDEX {TABLE_PREFIX}orders_customer_id_index RENAME TO orders_customer_id_index;
         ALTER TABLE orders ALTER order_id RESTART WITH {order_count + 1};
         ALTER TABLE refunds ALTER refund_id RESTART WITH {order_count + 1};
         {(WORKLOAD_DIRECTORY / "functions.sql").read_text()};

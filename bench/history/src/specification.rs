@@ -16,7 +16,8 @@ use crate::generator::Parameters;
 use crate::series::{Content, Series};
 
 const OBJECT_NAME: &str = "computed-history.json";
-const TABLE_NAMES: [&str; 5] = ["orders", "order_lines", "customers", "refunds", "orders_customer_id_index"];
+pub const INDEX_NAME: &str = "orders_customer_id_index";
+const TABLE_NAMES: [&str; 5] = ["orders", "order_lines", "customers", "refunds", INDEX_NAME];
 /// Bits 32 to 63 of the id of a computed file. Bits 24 to 31 are the index of its series, and the rest its own index.
 const FILE_ID_MARKER: u32 = 0x5ca1_e000;
 
@@ -36,7 +37,7 @@ pub fn is_computed_file(id: FileId) -> bool {
 }
 
 impl Specification {
-    /// `manifest` must have the workload's tables, without files, each with `table_prefix` before its name.
+    /// `manifest` must have the workload's tables, without files, each with `table_prefix` before its name, and their index.
     pub fn new(
         parameters: Parameters,
         table_prefix: &str,
@@ -45,7 +46,7 @@ impl Specification {
     ) -> Result<Self> {
         parameters.choose_block_count()?;
         let find_table = |name: &str| {
-            let full_name = format!("{table_prefix}{name}");
+            let full_name = if name == INDEX_NAME { name.to_owned() } else { format!("{table_prefix}{name}") };
             let table = manifest.control.tables.values().find(|table| table.name == full_name);
             let table = table.with_context(|| format!("manifest {} has no table {full_name}", manifest.number))?;
             ensure!(manifest.tables.get(&table.id).is_none_or(|files| files.is_empty()), "table {full_name} has files");

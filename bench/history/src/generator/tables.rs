@@ -7,6 +7,7 @@ use waterline_types::{KeyBuilder, SortOrder};
 use super::values::*;
 use super::{AGING_DURATION_US, CART_REPETITION_COUNT, END_UNIX_US, Generator, Order};
 use crate::series::{Column, Content, KeyFunction, Series};
+use crate::specification::INDEX_NAME;
 
 /// The level of each sorted run, with its share of the rows in 512ths. Four runs of one level would be merged.
 const INDEX_RUNS: &[(u8, u64)] = &[
@@ -293,6 +294,6 @@ impl Generator {
             [self.get_customer_id(block, order), self.get_order_id(self.get_order_block(block, order), order)]
         });
         let content = Content::Rows { columns: Vec::new(), level, is_rewrite: false };
-        self.build_series("orders_customer_id_index", rows, write_key, content)
+        self.build_series(INDEX_NAME, rows, write_key, content)
     }
 }

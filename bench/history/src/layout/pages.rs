@@ -1,14 +1,15 @@
 //! Encodes the Parquet pages that differ between row groups, each within a size that is known in advance.
 //!
-//! The Parquet library exports no encoder of single pages, and its writer takes 100 times as long for a short one.
+//! The Parquet library exports no encoder of single pages.
 
 use std::cell::RefCell;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use waterline_columnar::FileId;
 use waterline_types::{KeyBuilder, varint};
 
-use crate::series::{Column, Series};
+use crate::series::{Column, Content, Series};
 
 /// The CRC-32C of any bytes that end with the little-endian CRC-32C of the preceding ones.
 pub const CRC_RESIDUE: u32 = 0x4867_4bc7;
@@ -81,7 +82,8 @@ fn start_integer_body(row_count: usize, first_value: i64) -> Vec<u8> {
     body
 }
 
-fn encode_key_body(series: &Series, group: u64, rows: Range<usize>) -> Vec<u8> {
+/// Also returns the offset of the first key, which the other keys' suffixes follow.
+fn encode_key_body(series: &Series, group: u64, rows: Range<usize>) -> (Vec<u8>, usize) {
     let (mut builder, mut previous_builder) = (KeyBuilder::new(), KeyBuilder::new());
     let mut lengths = [(); 2].map(|()| Vec::with_capacity(rows.len()));
     let mut suffixes = Vec::with_capacity(2 * rows.len());
@@ -99,8 +101,9 @@ fn encode_key_body(series: &Series, group: u64, rows: Range<usize>) -> Vec<u8> {
         write_delta_header(&mut body, LENGTH_BLOCK_SIZE, lengths.len(), lengths[0]);
         write_delta_blocks(&mut body, lengths, LENGTH_BLOCK_SIZE);
     }
+    let suffixes_offset = body.len();
     body.extend_from_slice(&suffixes);
-    body
+    (body, suffixes_offset)
 }
 
 fn compress_body(body: &[u8]) -> Result<Vec<u8>> {
@@ -139,22 +142,34 @@ pub enum VariablePage {
         rows: Range<usize>,
     },
     Keys(Range<usize>),
+    /// Only the data file's id differs, and only the first key stores it. `frames` have the bytes before and after it.
+    DeleteKeys {
+        row_count: usize,
+        body_bytes: usize,
+        frames: [Vec<u8>; 2],
+    },
     /// The dictionary of a delete file's `file_path` column, with the path for each row group.
     Path(Vec<String>),
 }
 
 impl VariablePage {
     /// `column` is a column that depends on the row group, or the key column.
-    pub fn new(series: &Series, column: usize, rows: Range<usize>) -> Self {
-        match series.get_columns().get(column) {
+    pub fn new(series: &Series, column: usize, rows: Range<usize>) -> Result<Self> {
+        Ok(match series.get_columns().get(column) {
             Some(Column::Linear { get_first, step }) => {
                 let (values, mut delta_blocks) = (Vec::from_iter(rows.map(get_first)), Vec::new());
                 write_delta_blocks(&mut delta_blocks, &values, INTEGER_BLOCK_SIZE);
                 Self::Linear { row_count: values.len(), first_value: values[0], step: *step, delta_blocks }
             }
             Some(_) => Self::Scattered { column, rows },
+            None if matches!(series.content, Content::Deletes { .. }) => {
+                let (body, suffixes_offset) = encode_key_body(series, 0, rows.clone());
+                let (head, suffixes) = body.split_at(suffixes_offset);
+                let frames = [compress_body(head)?, compress_body(&suffixes[size_of::<FileId>()..])?];
+                Self::DeleteKeys { row_count: rows.len(), body_bytes: body.len(), frames }
+            }
             None => Self::Keys(rows),
-        }
+        })
     }
 
     /// Returns a bound for all row groups, without padding. That of keys is a sample's maximum and a margin.
@@ -174,9 +189,12 @@ impl VariablePage {
             Self::Keys(rows) => {
                 let mut max_bytes = 0;
                 for group in [0, series.group_count / 2, series.group_count - 1] {
-                    max_bytes = max_bytes.max(compress_body(&encode_key_body(series, group, rows.clone()))?.len());
+                    max_bytes = max_bytes.max(compress_body(&encode_key_body(series, group, rows.clone()).0)?.len());
                 }
                 max_bytes + max_bytes / 12 + 112
+            }
+            Self::DeleteKeys { frames: [head, tail], .. } => {
+                head.len() + get_raw_frame_size(size_of::<FileId>()) + tail.len()
             }
             Self::Path(paths) => get_raw_frame_size(4 + paths[0].len()),
         };
@@ -191,11 +209,12 @@ impl VariablePage {
         slot_bytes: Option<usize>,
         output: &mut Vec<u8>,
     ) -> Result<()> {
-        let (details, body) = match self {
+        let store_raw = |details, body: Vec<u8>| (details, body.len(), encode_raw_frame(&body));
+        let (details, body_bytes, frame) = match self {
             Self::Linear { row_count, first_value, step, delta_blocks } => {
                 let mut body = start_integer_body(*row_count, first_value + step * group as i64);
                 body.extend_from_slice(delta_blocks);
-                (Some((*row_count, DELTA_BINARY_PACKED)), body)
+                store_raw(Some((*row_count, DELTA_BINARY_PACKED)), body)
             }
             Self::Scattered { column, rows } => {
                 let Column::Scattered { get_value, .. } = &series.get_columns()[*column] else { unreachable!() };
@@ -203,23 +222,29 @@ impl VariablePage {
                 let mut body = start_integer_body(rows.len(), values[0]);
                 body.reserve(6 * rows.len());
                 write_delta_blocks(&mut body, &values, INTEGER_BLOCK_SIZE);
-                (Some((rows.len(), DELTA_BINARY_PACKED)), body)
+                store_raw(Some((rows.len(), DELTA_BINARY_PACKED)), body)
             }
-            Self::Keys(rows) => (Some((rows.len(), DELTA_BYTE_ARRAY)), encode_key_body(series, group, rows.clone())),
+            Self::Keys(rows) => {
+                let (body, _) = encode_key_body(series, group, rows.clone());
+                (Some((rows.len(), DELTA_BYTE_ARRAY)), body.len(), compress_body(&body)?)
+            }
+            Self::DeleteKeys { row_count, body_bytes, frames: [head, tail] } => {
+                let id = encode_raw_frame(&series.build_key(group, 0, &mut KeyBuilder::new())[..size_of::<FileId>()]);
+                (Some((*row_count, DELTA_BYTE_ARRAY)), *body_bytes, [&head[..], &id, tail].concat())
+            }
             Self::Path(paths) => {
                 let path = paths[group as usize].as_bytes();
-                (None, [&(path.len() as u32).to_le_bytes(), path].concat())
+                store_raw(None, [&(path.len() as u32).to_le_bytes(), path].concat())
             }
         };
-        let frame = if matches!(self, Self::Keys(_)) { compress_body(&body)? } else { encode_raw_frame(&body) };
         let start = output.len();
         let Some(slot_bytes) = slot_bytes else {
-            output.extend(encode_page_header(details, body.len(), frame.len()));
+            output.extend(encode_page_header(details, body_bytes, frame.len()));
             output.extend_from_slice(&frame);
             return Ok(());
         };
         let stored_bytes = slot_bytes - encode_page_header(details, 0, 0).len();
-        output.extend(encode_page_header(details, body.len(), stored_bytes));
+        output.extend(encode_page_header(details, body_bytes, stored_bytes));
         output.extend_from_slice(&frame);
         let skipped_bytes = stored_bytes.saturating_sub(frame.len() + 8) as u32;
         output.extend(SKIPPABLE_FRAME_MAGIC.to_le_bytes().into_iter().chain(skipped_bytes.to_le_bytes()));

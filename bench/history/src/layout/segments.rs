@@ -210,10 +210,12 @@ fn list_replacements(series: &Series, template: &Template, root_uri: &str) -> Re
     let group = template.get_row_group();
     for extent in [group.page_index].into_iter().chain(group.lookup_index) {
         let mut index = template.decode_index(extent)?;
-        let build_page = |column, page: &Page| Segment::Page(VariablePage::new(series, column, page.get_rows()));
+        let build_page = |column, page: &Page| VariablePage::new(series, column, page.get_rows()).map(Segment::Page);
         for (column, entry) in index.columns.iter_mut().enumerate().filter(|(column, _)| is_variable(*column)) {
             entry.dictionary = Bytes::new();
-            entry.pages.iter().for_each(|page| replace(page.extent.get_range(), build_page(column, page)));
+            for page in &entry.pages {
+                replace(page.extent.get_range(), build_page(column, page)?);
+            }
         }
         let set_columns: BTreeMap<usize, usize> = index
             .columns
@@ -224,13 +226,16 @@ fn list_replacements(series: &Series, template: &Template, root_uri: &str) -> Re
         for set in &index.page_sets {
             let bytes = slice_extent(&template.bytes, set.extent);
             let build_member = |(&index_in_set, &column): (&usize, &usize)| match is_variable(column) {
-                true => Some(build_page(column, set)),
-                false => Some(Segment::Constant(bytes.slice_ref(find_page_in_set(&bytes, index_in_set)?))),
+                true => build_page(column, set),
+                false => {
+                    let page =
+                        find_page_in_set(&bytes, index_in_set).context("a page set of the template is too short")?;
+                    Ok(Segment::Constant(bytes.slice_ref(page)))
+                }
             };
-            let members = set_columns.iter().map(build_member).collect::<Option<_>>();
             replace(
                 set.extent.get_range(),
-                Segment::PageSet(members.context("a page set of the template is too short")?),
+                Segment::PageSet(set_columns.iter().map(build_member).collect::<Result<_>>()?),
             );
         }
         let key_column = template.directory.get_column_index(HiddenColumn::Key);
