@@ -131,6 +131,26 @@ def test_commit_that_passed_its_check_fails(fail_points: FailPoints, start_clust
     assert [tick for tick in list_ticks(cluster, second_node) if tick[0] == first_node] == old_ticks
 
 
+def test_lost_lock_begins_no_term(fail_points: FailPoints, start_cluster, library_directory: Path) -> None:
+    cluster = start_with_library(start_cluster, library_directory, "scheduler")
+    first_node, second_node = find_nodes(cluster)
+    fail_points.enable_point("supervisor_after_term_lock")
+    cluster.kill_node(first_node)
+    fail_points.wait_for_pause("supervisor_after_term_lock")
+    cluster.restart_node(first_node)
+    tick_count = len(list_ticks(cluster, first_node))
+    cluster.pause_node(second_node)
+    wait_for_ticks(cluster, first_node, tick_count)
+    cluster.resume_node(second_node)
+    # The node needs a new session before the supervisor's commit can succeed.
+    wait_until(lambda: list_ticks(cluster, second_node), "the node's new session", ignored_errors=(psycopg.Error,))
+    log_offset = len(cluster.read_log(second_node))
+    fail_points.resume_thread("supervisor_after_term_lock")
+    wait_until(lambda: "the background workers" in cluster.read_log(second_node)[log_offset:], "the attempt's result")
+    assert "this node starts the background workers" not in cluster.read_log(second_node)[log_offset:]
+    wait_for_ticks(cluster, first_node, len(list_ticks(cluster, first_node)))
+
+
 def test_listed_library_runs_on_every_node(start_cluster, library_directory: Path) -> None:
     cluster = start_with_library(start_cluster, library_directory, "collector")
     expected_ticks = {(node, f"collector {kind}") for node in NODES for kind in ("launcher", "job")}

@@ -101,12 +101,16 @@ impl Candidate {
             }
             result => drop(result?),
         }
+        let mut shards = ShardSet::EMPTY;
+        shards.insert(ShardId::for_key(&lock_key));
+        let lock_proof = block_on(lock_holder.get_lock_dependency(shards))?;
+        waterline_types::fail_points::pause_if_enabled("supervisor_after_term_lock");
         let (mut writer, row_key) = (connect_with_timeout()?, encode_row_key(&self.library_name));
         let number = lock_row(&mut writer, &row_key, LockMode::Update)?.unwrap_or_default().wrapping_add(1);
         store::put_value(&mut writer, NODES, row_key, &number)?;
+        // Otherwise a node that has lost the lock could end its successor's term, and the successor would keep the lock.
+        block_on(writer.require_locks(lock_proof))?;
         store::commit(&mut writer)?;
-        let mut shards = ShardSet::EMPTY;
-        shards.insert(ShardId::for_key(&lock_key));
         Ok(Some(Term { number, lock_holder, shards }))
     }
 }
