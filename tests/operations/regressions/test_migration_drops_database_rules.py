@@ -112,3 +112,43 @@ def test_rule_of_missing_role_is_refused(migration: Migration) -> None:
         migration.start_migration()
     for rule in ("the privileges of the database", 'the setting default_transaction_read_only of the role "auditor"'):
         assert f'refused: {rule}: role "auditor" does not exist' in str(error.value)
+
+
+def test_cutover_replaces_time_zone_of_start(migration: Migration) -> None:
+    migration.query_source(f"ALTER DATABASE {migration.database} SET timezone = 'Asia/Tokyo'")
+    migration.start_migration()
+    migration.query_source(f"ALTER DATABASE {migration.database} SET timezone = 'Europe/Berlin'")
+    migration.run_command("cutover")
+    assert query_as_webshop(migration, "SHOW timezone") == [("Europe/Berlin",)]
+
+
+def test_library_path_is_not_copied(migration: Migration) -> None:
+    migration.query_source(f"""CREATE TABLE rates (percent int PRIMARY KEY); INSERT INTO rates VALUES (7);
+        ALTER DATABASE {migration.database} SET dynamic_library_path = '$libdir:/opt/shop'""")
+    migration.start_migration()
+    migration.run_command("cutover")
+    assert migration.query_target("SELECT percent FROM rates") == [(7,)]
+
+
+def test_missing_library_is_refused(migration: Migration) -> None:
+    prefix = f"ALTER ROLE webshop IN DATABASE {migration.database}"
+    migration.query_source(f"""{prefix} SET session_preload_libraries = auto_explain, missing_audit;
+        {prefix} SET local_preload_libraries = '$libdir/auto_explain';
+        ALTER ROLE clerk IN DATABASE {migration.database} SET local_preload_libraries = missing_plugin""")
+    with pytest.raises(CommandError) as error:
+        migration.start_migration()
+    for cause in (
+        'session_preload_libraries of the role "webshop": could not access file "missing_audit"',
+        'local_preload_libraries of the role "webshop": access to library "$libdir/auto_explain" is not allowed',
+        'local_preload_libraries of the role "clerk": could not access file "$libdir/plugins/missing_plugin"',
+    ):
+        assert f"refused: the setting {cause}" in str(error.value)
+
+    migration.query_source(f"{prefix} RESET ALL; ALTER ROLE clerk IN DATABASE {migration.database} RESET ALL")
+    migration.start_migration()
+    migration.query_source(f"{prefix} SET session_preload_libraries = missing_audit")
+    with pytest.raises(CommandError, match='could not access file "missing_audit"'):
+        migration.run_command("cutover")
+    migration.query_source(f"{prefix} SET session_preload_libraries = auto_explain")
+    migration.run_command("cutover")
+    assert query_as_webshop(migration, "SHOW auto_explain.log_format") == [("text",)]

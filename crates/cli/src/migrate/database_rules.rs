@@ -16,6 +16,7 @@ use super::report::Finding;
 use super::state::Migration;
 
 const RULES_QUERY: &str = include_str!("database_rules.sql");
+const RESTORE_ROLE: &str = "SELECT pg_catalog.set_config('role', pg_catalog.pg_get_userbyid(10), true);";
 const READ_ONLY_NAME: &str = "default_transaction_read_only";
 
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,9 +53,19 @@ fn format_grantee(grantee: Option<&str>) -> String {
     grantee.map_or_else(|| "PUBLIC".to_owned(), quote_identifier)
 }
 
+/// A missing file would otherwise have the SQLSTATE of an error that the migration retries.
+fn format_load_statement(path: &str) -> String {
+    let handler = "WHEN undefined_file THEN RAISE invalid_parameter_value USING MESSAGE = SQLERRM";
+    format!("DO {};", quote_literal(&format!("BEGIN LOAD {}; EXCEPTION {handler}; END", quote_literal(path))))
+}
+
 impl Setting {
     fn has_key_of(&self, other: &Self) -> bool {
         self.role == other.role && self.name.eq_ignore_ascii_case(&other.name)
+    }
+
+    fn is_database_value(&self, (name, value): &(String, String)) -> bool {
+        self.role.is_none() && self.name.eq_ignore_ascii_case(name) && self.elements == [value.as_str()]
     }
 
     fn is_read_only_database(&self) -> bool {
@@ -66,11 +77,27 @@ impl Setting {
         format!("the setting {} of {holder}", self.name)
     }
 
-    fn format_statement(&self, database: &str) -> String {
+    /// Returns a script that fails unless a login can load the libraries that this setting names. ALTER does not check them.
+    fn format_library_check(&self) -> String {
+        match self.name.as_str() {
+            "session_preload_libraries" => self.elements.iter().map(|path| format_load_statement(path)).collect(),
+            // Any role can set it, so LOAD must apply the restriction to `plugins` that a superuser is exempt from.
+            "local_preload_libraries" => {
+                let statements = String::from_iter(self.elements.iter().map(|path| {
+                    let directory = if path.contains('/') { "" } else { "$libdir/plugins/" };
+                    format_load_statement(&format!("{directory}{path}"))
+                }));
+                format!("SET LOCAL ROLE pg_database_owner; {statements}{RESTORE_ROLE}")
+            }
+            _ => String::new(),
+        }
+    }
+
+    fn format_script(&self, database: &str) -> String {
         let role = self.role.as_ref().map(|role| format!("ROLE {} IN ", quote_identifier(role))).unwrap_or_default();
         let name = Vec::from_iter(self.name.split('.').map(quote_identifier)).join(".");
         let value = Vec::from_iter(self.elements.iter().map(|element| quote_literal(element))).join(", ");
-        format!("ALTER {role}DATABASE {database} SET {name} = {value};")
+        format!("{}ALTER {role}DATABASE {database} SET {name} = {value};", self.format_library_check())
     }
 }
 
@@ -122,7 +149,7 @@ impl DatabaseRules {
             script +=
                 &format!("SET LOCAL ROLE {grantor}; GRANT {privilege} ON DATABASE {database} TO {grantee}{option};");
         }
-        script + "SELECT pg_catalog.set_config('role', pg_catalog.pg_get_userbyid(10), true);"
+        script + RESTORE_ROLE
     }
 
     /// Returns a warning for each setting in which `target` keeps another value.
@@ -148,7 +175,7 @@ impl DatabaseRules {
         let (mut rules, database) = (self.omit_missing_reader(connection).await?, quote_identifier(name));
         rules.omit_kept_settings(target, rejected_names);
         let privilege_script = rules.format_privilege_script(&Self::fetch_from_target(connection).await?, &database);
-        let settings = rules.settings.iter().map(|each| (each.format_description(), each.format_statement(&database)));
+        let settings = rules.settings.iter().map(|each| (each.format_description(), each.format_script(&database)));
         let mut findings = Vec::new();
         for (description, script) in settings.chain([("the privileges of the database".to_owned(), privilege_script)]) {
             let result = connection.execute_script(&format!("BEGIN; {script}")).await;
@@ -176,7 +203,10 @@ pub async fn prepare_privilege_script(migration: &Migration, connection: &Connec
 /// Gives the target database all of `source_rules`, in the open transaction of `connection`.
 pub async fn copy_rules(migration: &Migration, source_rules: &DatabaseRules, connection: &Connection) -> Result<()> {
     let (plan, mut rules) = (&migration.plan, source_rules.omit_missing_reader(connection).await?);
-    let (target, database) = (DatabaseRules::fetch_from_target(connection).await?, quote_identifier(&plan.database));
+    let mut target = DatabaseRules::fetch_from_target(connection).await?;
+    let database = quote_identifier(&plan.database);
+    // The values that `start` has copied are not the target's own.
+    target.settings.retain(|setting| !plan.database_settings.iter().any(|copy| setting.is_database_value(copy)));
     // An operator changes these two to stop the source's writers for the cutover.
     if let Some(initial_rules) = &plan.database_rules {
         rules.connection_limit = initial_rules.connection_limit;
@@ -185,7 +215,7 @@ pub async fn copy_rules(migration: &Migration, source_rules: &DatabaseRules, con
     }
     rules.omit_kept_settings(Some(&target), &plan.rejected_setting_names);
     let mut script = rules.format_privilege_script(&target, &database);
-    script.extend(rules.settings.iter().map(|setting| setting.format_statement(&database)));
+    script.extend(rules.settings.iter().map(|setting| setting.format_script(&database)));
     if target.connection_limit == -1 && rules.connection_limit != -1 {
         script += &format!("ALTER DATABASE {database} CONNECTION LIMIT {};", rules.connection_limit);
     }

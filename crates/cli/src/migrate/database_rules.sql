@@ -26,6 +26,7 @@ SELECT pg_get_userbyid(datdba) AS owner, datconnlimit AS connection_limit, shobj
                 ARRAY(SELECT coalesce(replace(parts[1], '""', '"'), CASE name WHEN 'search_path' THEN lower(parts[2] COLLATE "C") ELSE parts[2] END)
                     FROM regexp_matches(value, '"((?:[^"]|"")*)"|([^\s,"][^\s,]*)', 'g') AS parts)
             ELSE ARRAY[value] END)
-        -- The target has neither the source's tablespaces nor its access methods.
-        FROM settings WHERE name NOT IN ('default_tablespace', 'temp_tablespaces', 'default_table_access_method')) AS settings
+        -- The target has neither the source's tablespaces nor its access methods, and finds its own libraries by its own paths.
+        FROM settings WHERE name NOT IN ('default_tablespace', 'temp_tablespaces', 'default_table_access_method',
+            'dynamic_library_path', 'extension_control_path')) AS settings
 FROM own_database
