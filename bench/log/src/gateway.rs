@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -21,6 +22,8 @@ use crate::{connect_to_log, open_session};
 pub struct Schedule {
     /// The measured period. The load starts at once.
     pub period: Range<Instant>,
+    /// While it is set, the load continues after `period`.
+    pub has_pending_faults: Arc<AtomicBool>,
     pub concurrency: u32,
     /// Seconds between the starts of one slot's transactions, or `None` for a closed loop.
     pub mean_interval: Option<f64>,
@@ -96,7 +99,7 @@ impl Gateway {
                 start += Duration::from_secs_f64(-mean_interval * (1.0 - rand::random::<f64>()).ln());
                 tokio::time::sleep_until(start.min(period.end).into()).await;
             }
-            if start >= period.end {
+            if start >= period.end && !self.schedule.has_pending_faults.load(Ordering::Relaxed) {
                 break;
             }
             let transaction = TransactionId { session: self.session, slot, sequence };

@@ -4,6 +4,7 @@
 //! log delivers against what it acknowledged.
 
 mod customers;
+mod faults;
 mod gateway;
 mod nodes;
 mod readers;
@@ -11,6 +12,7 @@ mod records;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -22,6 +24,7 @@ use waterline_protocol::{ClusterConfig, LogClient};
 use waterline_types::{Commit, Lsn, Record, SessionId, TransactionId};
 
 use crate::customers::Customers;
+use crate::faults::{Fault, FaultInjector};
 use crate::gateway::{Measurements, Schedule};
 use crate::nodes::LogNodes;
 use crate::readers::Readers;
@@ -56,6 +59,9 @@ struct Options {
     /// Adds a line to the nodes' `[settings]`, such as `log_threads = 4`.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
+    /// Injects these in order, among proposals of several entries, and prints no figures. The load lasts until they have ended.
+    #[arg(long, value_delimiter = ',', conflicts_with = "rate")]
+    faults: Vec<Fault>,
     /// The first of 18 ports.
     #[arg(long, default_value_t = 15500)]
     base_port: u16,
@@ -70,7 +76,7 @@ fn main() -> Result<()> {
     let options = Options::parse();
     match &options.node {
         Some(name) => nodes::run_node(&options.directory, name),
-        None => run_benchmark(&options, &LogNodes::start(&options.directory, options.base_port, &options.settings)?),
+        None => run_benchmark(&options, LogNodes::start(&options.directory, options.base_port, &options.settings)?),
     }
 }
 
@@ -97,7 +103,7 @@ async fn create_tables(log: &LogClient) -> Result<Lsn> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn run_benchmark(options: &Options, nodes: &LogNodes) -> Result<()> {
+async fn run_benchmark(options: &Options, mut nodes: LogNodes) -> Result<()> {
     let log = connect_to_log(&nodes.config)?;
     let schema_lsn = create_tables(&log).await?;
     let customers = Arc::new(Customers::new(options.customers, options.page_servers, schema_lsn));
@@ -105,6 +111,7 @@ async fn run_benchmark(options: &Options, nodes: &LogNodes) -> Result<()> {
     let start = Instant::now() + Duration::from_secs(options.warmup_seconds);
     let schedule = Schedule {
         period: start..start + Duration::from_secs(options.seconds),
+        has_pending_faults: Arc::new(AtomicBool::new(!options.faults.is_empty())),
         concurrency: options.concurrency,
         mean_interval: options.rate.map(|rate| f64::from(options.gateways * options.concurrency) / rate),
     };
@@ -115,6 +122,12 @@ async fn run_benchmark(options: &Options, nodes: &LogNodes) -> Result<()> {
     };
     let gateways: Vec<_> = (0..options.gateways).map(spawn_gateway).collect();
 
+    if !options.faults.is_empty() {
+        let injector = FaultInjector { nodes: &mut nodes, log: &log, divided_lsn: readers.divided_lsn.clone() };
+        let result = injector.inject_faults(&options.faults).await;
+        schedule.has_pending_faults.store(false, Ordering::Relaxed);
+        result?;
+    }
     tokio::time::sleep_until(schedule.period.start.into()).await;
     let old_usages = nodes.read_cpu_usages()?;
     tokio::time::sleep_until(schedule.period.end.into()).await;
@@ -130,6 +143,10 @@ async fn run_benchmark(options: &Options, nodes: &LogNodes) -> Result<()> {
         "the log delivered {delivered:?}, but acknowledged {:?}",
         total.acknowledged
     );
+    if !options.faults.is_empty() {
+        println!("the log delivered what it acknowledged: {delivered:?}");
+        return Ok(());
+    }
 
     let commit_count = total.latencies_us.len() as f64;
     let leader = log.call_leader(&GetLogStatus).await?.leader;

@@ -6,11 +6,12 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use waterline_protocol::config::Secret;
 use waterline_protocol::{ClusterConfig, NodeContext};
 
-const LOG_NODE_COUNT: usize = 3;
+pub const LOG_NODE_COUNT: usize = 3;
 const CONFIG_NAME: &str = "cluster.toml";
 /// What a node chooses by itself if its address is not a loopback address.
 const REMOTE_SETTINGS: [(&str, &str); 2] = [("request_batching", "'always'"), ("log_threads", "3")];
@@ -19,7 +20,7 @@ pub struct LogNodes {
     /// The log nodes come first.
     pub config: Arc<ClusterConfig>,
     processes: Vec<Child>,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 /// Each thread's name and nanoseconds, by its id.
@@ -28,15 +29,33 @@ pub struct CpuUsage(BTreeMap<String, (String, u64)>);
 impl LogNodes {
     pub fn start(parent_directory: &Path, base_port: u16, settings: &[String]) -> Result<Self> {
         let directory = tempfile::tempdir_in(parent_directory)?;
-        let (path, config_path) = (directory.path().to_owned(), directory.path().join(CONFIG_NAME));
+        let config_path = directory.path().join(CONFIG_NAME);
         std::fs::write(&config_path, format_config(base_port, settings)?)?;
         let config = Arc::new(ClusterConfig::load(&config_path)?);
-        let mut nodes = Self { config, processes: Vec::new(), _directory: directory };
+        let mut nodes = Self { config, processes: Vec::new(), directory };
         for index in 0..LOG_NODE_COUNT {
-            let mut command = Command::new(std::env::current_exe()?);
-            nodes.processes.push(command.arg("--directory").arg(&path).arg(format!("--node=log-{index}")).spawn()?);
+            nodes.processes.push(nodes.spawn_node(index)?);
         }
         Ok(nodes)
+    }
+
+    fn spawn_node(&self, index: usize) -> Result<Child> {
+        let mut command = Command::new(std::env::current_exe()?);
+        Ok(command.arg("--directory").arg(self.directory.path()).arg(format!("--node=log-{index}")).spawn()?)
+    }
+
+    pub fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.processes[index]), signal)?)
+    }
+
+    /// The node's process must have been killed.
+    pub fn restart_node(&mut self, index: usize, deletes_data: bool) -> Result<()> {
+        self.processes[index].wait()?;
+        if deletes_data {
+            std::fs::remove_dir_all(&self.config.nodes[index].data_directory)?;
+        }
+        self.processes[index] = self.spawn_node(index)?;
+        Ok(())
     }
 
     pub fn read_cpu_usages(&self) -> Result<Vec<CpuUsage>> {
@@ -62,6 +81,10 @@ impl CpuUsage {
         // A thread can exit while the directory is read.
         let entries = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
         Ok(Self(entries.filter_map(|entry| read_thread(&entry.path())).collect()))
+    }
+
+    pub fn has_thread(&self, name: &str) -> bool {
+        self.0.values().any(|thread| thread.0 == name)
     }
 
     /// Gives the microseconds for each commit: in all, and by thread name.

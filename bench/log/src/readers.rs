@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
+use waterline_log::MAX_ENTRY_RECORD_COUNT;
 use waterline_protocol::log::FeedFilter;
 use waterline_protocol::{ClusterConfig, LogClient, LogFeed};
 use waterline_types::record::Watermark;
@@ -38,6 +39,8 @@ impl CommitDigest {
 }
 
 pub struct Readers {
+    /// The first commit of the last proposal that was divided into several entries.
+    pub divided_lsn: watch::Receiver<Lsn>,
     end_lsn: watch::Sender<Lsn>,
     page_servers: Vec<JoinHandle<Result<()>>>,
     transcoder: JoinHandle<Result<CommitDigest>>,
@@ -61,7 +64,9 @@ impl Readers {
             spawn_thread(async move || reader.run_page_server(customers, index).await)
         };
         let page_servers = (0..customers.get_server_count()).map(spawn_server).collect();
-        Self { end_lsn, page_servers, transcoder: spawn_thread(async || reader.run_transcoder(fold_sender).await) }
+        let (divided_sender, divided_lsn) = watch::channel(Lsn::ZERO);
+        let transcoder = spawn_thread(async || reader.run_transcoder(fold_sender, divided_sender).await);
+        Self { divided_lsn, end_lsn, page_servers, transcoder }
     }
 
     /// Waits until every reader has reached `lsn`, and returns the commits that the transcoder has read.
@@ -106,15 +111,27 @@ impl Reader {
         Ok(())
     }
 
-    async fn run_transcoder(self, folded_lsn: watch::Sender<Lsn>) -> Result<CommitDigest> {
+    async fn run_transcoder(
+        self,
+        folded_lsn: watch::Sender<Lsn>,
+        divided_lsn: watch::Sender<Lsn>,
+    ) -> Result<CommitDigest> {
         let log = connect_to_log(&self.config)?;
         let mut feed = LogFeed::new(log, self.start_lsn, FeedFilter::All).with_pause_ms(TRANSCODER_PAUSE_MS);
         let mut digest = CommitDigest::default();
+        // The commits of a proposal share a timestamp.
+        let (mut proposal_unix_us, mut proposal_lsn) = (0, Lsn::ZERO);
         while !self.is_finished(&feed) {
             let batch = feed.read_batch().await?;
             for (lsn, record) in &batch.records {
                 if let Record::Commit(commit) = record {
                     digest.add_commit(commit.transaction, *lsn);
+                    if commit.unix_us != proposal_unix_us {
+                        (proposal_unix_us, proposal_lsn) = (commit.unix_us, *lsn);
+                    } else if lsn.0 - proposal_lsn.0 >= MAX_ENTRY_RECORD_COUNT as u64 {
+                        divided_lsn
+                            .send_if_modified(|old_lsn| std::mem::replace(old_lsn, proposal_lsn) != proposal_lsn);
+                    }
                 }
             }
             folded_lsn.send_replace(batch.through_lsn);

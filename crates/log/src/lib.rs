@@ -10,4 +10,4 @@ pub mod node;
 mod server;
 pub mod storage;
 
-pub use server::{Feed, Subscribers, read_machine_identity, run, seed_directory};
+pub use server::{Feed, MAX_ENTRY_RECORD_COUNT, Subscribers, read_machine_identity, run, seed_directory};

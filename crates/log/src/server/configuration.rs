@@ -15,7 +15,7 @@ const MAX_CACHE_BYTES: u64 = 64 << 20;
 /// Compression would be half of the driver's work. Below this size it takes less time than a change of thread.
 const MAX_INLINE_ENTRY_BYTES: usize = 16 << 10;
 /// Compressing this many commits by column takes 1.5 ms. Half as many take 4% more bytes each.
-const MAX_ENTRY_RECORD_COUNT: usize = 384;
+pub const MAX_ENTRY_RECORD_COUNT: usize = 384;
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> NodeOptions {
