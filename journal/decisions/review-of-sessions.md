@@ -28,3 +28,6 @@ Three cases had become weaker:
 | "query runs" in `test_pipeline_resumes_behind_hidden_setting.py` | Still only a control: it has a free backend, where it used to wait for one |
 
 `harness/oracle.py` also accepts a closed connection with any 40001, so a conflict that wrongly ended its session would show only at that session's next statement.
+
+Three DDL tests repeated a statement after 40001 on the same connection, and CI failed two of them. For tens of milliseconds after a node has missed a table lock, that retry finds an outdated catalog and ends its session,
+as documented. They now reconnect (`Session.run_with_retries`).

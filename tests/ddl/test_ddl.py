@@ -371,7 +371,7 @@ def test_ddl_blocks_the_insert_of_a_node_without_the_lock(cluster: Cluster, ddl:
             insert = writer.start_blocked(insert_sql)
             holder.run_checked("COMMIT")
             if get_summary(insert) == "40001":
-                wait_until(lambda: writer.run(insert_sql) != "40001")
+                writer.run_with_retries(insert_sql)
     with cluster.connect_postgres(0) as connection:
         connection.execute("SET enable_seqscan = off")
         assert connection.execute("SELECT * FROM readings WHERE value >= 0 ORDER BY 1").fetchall() == [(0,), (1,)]

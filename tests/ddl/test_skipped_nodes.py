@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster
 from harness.processes import suspend_processes
 from harness.sessions import Session, get_summary, open_sessions
 
@@ -76,11 +76,12 @@ def test_migration_excludes_the_writers_of_a_node_without_its_locks(cluster: Clu
         (cluster.resume_node if fault == "pause" else cluster.restart_node)("compute-1")
         with open_sessions(cluster, 1) as (writer,):
             for index, (migrator, case) in enumerate(zip(migrators, migrations, strict=True)):
-                writer.run_checked(f"SET search_path = case_{index}")
+                writer.schema = f"case_{index}"
+                writer.run_checked(f"SET search_path = {writer.schema}")
                 write = writer.start_blocked(case.write)
                 migrator.run_checked("COMMIT")
                 if get_summary(write) == "40001":
-                    wait_until(lambda case=case: writer.run(case.write) != "40001")
+                    writer.run_with_retries(case.write)
                 assert migrator.run(f"{case.query} ORDER BY 1") == case.expected, case
 
 
@@ -226,7 +227,10 @@ def test_table_lock_blocks_the_readers_of_a_node_without_it(cluster: Cluster, fa
             assert other_reader.run("SELECT count(*) FROM public.other") == "0"
             holder.run_checked("INSERT INTO public.orders VALUES (2); COMMIT")
             assert set(map(get_summary, reads)) <= {"2", "40001"}
-            wait_until(lambda: other_reader.run(queries[0]) != "40001")
+            assert other_reader.run_with_retries(queries[0]) == "2"
+            for reader in readers:
+                if reader.connection.closed:
+                    reader.connect()
             assert [reader.run(query) for reader, query in zip(readers, queries, strict=True)] == ["2"] * 4
 
 

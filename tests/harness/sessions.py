@@ -55,6 +55,16 @@ class Session:
     def run(self, sql: str) -> str:
         return get_summary(self.start(sql))
 
+    def run_with_retries(self, sql: str) -> str:
+        """Repeats `sql` after 40001, on a new connection if an outdated catalog has ended the session."""
+
+        def try_run() -> list[str]:
+            if self.connection.closed:
+                self.connect()
+            return [] if (summary := self.run(sql)) == "40001" else [summary]
+
+        return wait_until(try_run, f"a result of {sql!r}", ignored_errors=(psycopg.errors.SerializationFailure,))[0]
+
     def run_checked(self, sql: str) -> None:
         outcome = self.start(sql).result(STATEMENT_TIMEOUT_SECONDS)
         assert outcome.sqlstate is None, outcome
