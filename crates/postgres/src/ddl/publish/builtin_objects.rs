@@ -3,18 +3,48 @@
 use std::cell::OnceCell;
 
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_index, HeapTuple};
+use waterline_ipc::block_on;
+use waterline_types::ClusterVersion;
 
 use super::capture::{CapturedCatalog, CapturedRow, RowState};
 use crate::ddl::apply::temporary_dependents::CatalogObject;
-use crate::pg::error::{Report, raise_unsupported};
+use crate::pg::error::{OrRaise, Report, raise_unsupported};
 use crate::pg::local::BackendLocal;
-use crate::transaction::catalog::{self, Catalog, FIRST_UNPINNED_OID, FIRST_USER_OID, get_form};
+use crate::transaction::catalog::{self, Catalog, DependencyForm, FIRST_UNPINNED_OID, FIRST_USER_OID, get_form, store};
 
 /// Returns whether the bootstrap script has created the object `oid`. The extension is its first one.
 pub unsafe fn is_extension_object(oid: u32) -> bool {
     static EXTENSION_OID: BackendLocal<OnceCell<u32>> = BackendLocal::new(OnceCell::new());
     (FIRST_UNPINNED_OID..FIRST_USER_OID).contains(&oid)
         && oid >= *EXTENSION_OID.get_or_init(|| pg_sys::get_extension_oid(c"waterline".as_ptr(), false).into())
+}
+
+/// Returns whether `oid` is `waterline.describe_waits` or a later object of the bootstrap script.
+unsafe fn is_version_6_object(oid: u32) -> bool {
+    let get_first_oid = || {
+        pg_sys::GetSysCacheOid(
+            pg_sys::SysCacheIdentifier::PROCNAMEARGSNSP as i32,
+            pg_sys::Anum_pg_proc_oid as i16,
+            c"describe_waits".as_ptr().into(),
+            pg_sys::buildoidvector(std::ptr::null(), 0).into(),
+            pg_sys::get_namespace_oid(c"waterline".as_ptr(), false).into(),
+            pg_sys::Datum::null(),
+        )
+    };
+    is_extension_object(oid) && oid >= get_first_oid().to_u32()
+}
+
+/// Fails if a row describes or depends on an object that a node of cluster version 5 does not have.
+pub unsafe fn check_cluster_version(CapturedCatalog { catalog, rows }: &CapturedCatalog) {
+    let get_oid = |row: &CapturedRow| match catalog.oid {
+        catalog::DEPEND => get_form::<DependencyForm>(row.tuple).refobjid.to_u32(),
+        _ => catalog.get_object_oid(row.tuple),
+    };
+    if rows.iter().any(|row| row.state == RowState::Inserted && is_version_6_object(get_oid(row))) {
+        let control = store::run_separately(|storage| block_on(storage.fetch_control_state()));
+        let feature = "DDL that uses waterline.cluster_activity, waterline.cluster_locks or their functions";
+        control.version.require_version(ClusterVersion::V6.0, feature).or_raise();
+    }
 }
 
 /// Returns whether the catalog column `name` holds an owner or privileges.

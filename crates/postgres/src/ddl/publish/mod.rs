@@ -148,6 +148,7 @@ unsafe fn publish_changes() {
         return;
     }
     captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
+    captured.iter().for_each(|each| builtin_objects::check_cluster_version(each));
     clear_transaction_ids(&captured);
     dependencies::record_captured_dependencies(&captured);
     let mut changes = encode_changes(&captured);
