@@ -1,26 +1,24 @@
 //! Runs the queries of the operator's commands on a compute node, as a superuser.
 
-use std::io;
-use std::pin::{Pin, pin};
-use std::task::{Poll, ready};
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use futures::SinkExt;
-use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::OwnedReadHalf;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::SslMode;
 use tokio_postgres::error::{DbError, Severity};
+use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 use waterline_migration::tls::create_tls_connector;
 use waterline_protocol::config::split_address;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 
 use crate::postgres::derive_peer_password;
+use crate::scram_only::{ScramOnlyConnector, ScramOnlyStream};
 
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c event_triggers=off -c client_min_messages=error \
@@ -36,31 +34,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct PeerClient<'a> {
     pub config: &'a ClusterConfig,
     pub node: &'a NodeConfig,
-}
-
-/// Fails unless the server's first message is an error or `AuthenticationSASL`, as libpq's `require_auth` does.
-/// `tokio_postgres` would send the password in clear text to whoever has taken the node's address.
-struct ScramOnlyReader {
-    socket: OwnedReadHalf,
-    /// The type, the length and the authentication method of the first message.
-    header: Vec<u8>,
-}
-
-impl AsyncRead for ScramOnlyReader {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut std::task::Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let (start, missing_count) = (buffer.filled().len(), 9 - self.header.len());
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.header.extend(buffer.filled()[start..].iter().take(missing_count));
-        Poll::Ready(match self.header[..] {
-            [b'E', ..] | [b'R', _, _, _, _, 0, 0, 0, 10] => Ok(()),
-            [_, _, _, _, _, _, _, _, _] => Err(io::Error::other("the server did not request SCRAM authentication")),
-            _ => Ok(()),
-        })
-    }
 }
 
 /// Runs a `COPY ... FROM STDIN`. It commits only after its last message, so a killed process commits no part of `input`.
@@ -139,20 +112,19 @@ impl PeerClient<'_> {
         let mut settings = Config::new();
         settings.dbname(database).user("pg_waterline_peer").password(password).options(SESSION_OPTIONS);
         let log_in = async {
+            let socket = TcpStream::connect((host, port)).await?;
+            socket.set_nodelay(true)?;
             if let Some(tls) = &self.config.tls {
                 let path = &tls.ca_certificate;
                 let certificates = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-                let connector = create_tls_connector(Some(&certificates))?;
-                let (client, socket) =
-                    settings.host(host).port(port).ssl_mode(SslMode::Require).connect(connector).await?;
+                let mut factory = create_tls_connector(Some(&certificates))?;
+                let connector = ScramOnlyConnector(MakeTlsConnect::<TcpStream>::make_tls_connect(&mut factory, host)?);
+                let (client, socket) = settings.ssl_mode(SslMode::Require).connect_raw(socket, connector).await?;
                 tasks.spawn(socket);
                 return Ok(client);
             }
-            let socket = TcpStream::connect((host, port)).await?;
-            socket.set_nodelay(true)?;
-            let (socket, writer) = socket.into_split();
-            let socket = tokio::io::join(ScramOnlyReader { socket, header: Vec::new() }, writer);
-            let (client, socket) = settings.ssl_mode(SslMode::Disable).connect_raw(socket, NoTls).await?;
+            let (client, socket) =
+                settings.ssl_mode(SslMode::Disable).connect_raw(ScramOnlyStream::new(socket), NoTls).await?;
             tasks.spawn(socket);
             anyhow::Ok(client)
         };
@@ -187,24 +159,4 @@ pub async fn find_running_node(config: &ClusterConfig) -> Result<(PeerClient<'_>
         }
     }
     Err(last_error)
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn reader_accepts_only_scram_or_an_error() {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        for (message_type, method, is_accepted) in
-            [(b'R', 10, true), (b'E', 3, true), (b'R', 3, false), (b'R', 0, false)]
-        {
-            let (socket, _writer) = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().into_split();
-            listener.accept().await.unwrap().0.write_all(&[message_type, 0, 0, 0, 8, 0, 0, 0, method]).await.unwrap();
-            let result = ScramOnlyReader { socket, header: Vec::new() }.read_exact(&mut [0; 9]).await;
-            assert_eq!(result.is_ok(), is_accepted, "message type {message_type}, method {method}");
-        }
-    }
 }
