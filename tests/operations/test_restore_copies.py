@@ -87,3 +87,25 @@ def test_copy_inside_the_store_resumes_without_reading_its_files_again(start_clu
         orders.cluster = target
         orders.check_refunds()
         target.run_command("verify")
+
+
+def test_run_for_the_last_watermark_does_not_complete_an_earlier_position(start_cluster, tmp_path: Path) -> None:
+    source: Cluster = start_cluster(**SMALL_TOPOLOGY)
+    source.query("CREATE TABLE events (id int PRIMARY KEY)")
+    lsn = source.get_current_lsn()
+    source.query("INSERT INTO events VALUES (1)")
+    source.tier()
+    options = ["--from", source.config_path, f"--at-lsn={lsn}"]
+    with create_target(tmp_path, *source.format_bucket_options(), "--set=object_store.prefix=copy") as target:
+        # Delta 2 publishes the copy, and delta 3 completes it.
+        rule = {"action": "hang", "methods": ["PUT"], "key_contains": f"copy/manifest/deltas/{3:020}"}
+        source.set_object_store_faults({"rules": [rule]})
+        with subprocess.Popen([target.binary, "restore", "--dir", tmp_path, *options]) as first_run:
+            try:
+                wait_until(lambda: source.list_objects(f"copy/manifest/deltas/{2:020}"), "the copy's manifest")
+            finally:
+                first_run.kill()
+        source.set_object_store_faults({})
+        with pytest.raises(CommandError, match="already holds a database"):
+            target.run_command("restore", "--from", source.config_path)
+        assert target.run_command("restore", *options).startswith(f"restored_lsn {lsn}\n")

@@ -48,8 +48,11 @@ impl Position {
 }
 
 /// Like PostgreSQL, accepts a space before the offset, and `UTC` as one.
-pub fn parse_time(text: &str) -> Result<Timestamp, jiff::Error> {
-    text.trim().to_uppercase().replace("UTC", "Z").replace(" Z", "Z").replace(" +", "+").replace(" -", "-").parse()
+pub fn parse_time(text: &str) -> Result<Timestamp, String> {
+    let text = text.trim().to_uppercase().replace("UTC", "Z").replace(" Z", "Z").replace(" +", "+").replace(" -", "-");
+    let format_error =
+        |cause| format!("expected a date, a time and a UTC offset, as in '2026-03-01 14:30:00+01': {cause}");
+    text.parse().map_err(format_error)
 }
 
 async fn resolve_time(reader: &ManifestReader, latest: &Manifest, time: Timestamp) -> Result<Lsn> {

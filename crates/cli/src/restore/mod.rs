@@ -19,7 +19,7 @@ use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_resto
 use waterline_protocol::config::{ObjectStoreConfig, parse_toml};
 use waterline_protocol::log::MIN_REDUNDANT_MEMBER_COUNT;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
-use waterline_types::NodeName;
+use waterline_types::{Lsn, NodeName};
 
 use self::retirement::retire_log;
 use crate::position::Position;
@@ -145,6 +145,18 @@ fn get_marker_path(manifest: &Manifest, node: &NodeConfig) -> object_store::path
     format!("{RESTORES_PREFIX}/{:032x}/{}", manifest.id, node.name).into()
 }
 
+/// The object exists if an option has selected `lsn` for a copy. A run for the last watermark must not complete that copy.
+fn get_position_marker_path(lsn: Lsn) -> object_store::path::Path {
+    format!("{RESTORES_PREFIX}/selected/{lsn}").into()
+}
+
+async fn has_object(store: &dyn ObjectStore, path: &object_store::path::Path) -> Result<bool> {
+    match store.head(path).await {
+        Err(object_store::Error::NotFound { .. }) => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
+}
+
 async fn list_prepared_nodes<'a>(
     store: &dyn ObjectStore,
     manifest: &Manifest,
@@ -152,10 +164,7 @@ async fn list_prepared_nodes<'a>(
 ) -> Result<Vec<&'a NodeName>> {
     let mut names = Vec::new();
     for node in config.iter_initial_log_members() {
-        match store.head(&get_marker_path(manifest, node)).await {
-            Err(object_store::Error::NotFound { .. }) => {}
-            result => names.push(result.map(|_| &node.name)?),
-        }
+        names.extend(has_object(store, &get_marker_path(manifest, node)).await?.then_some(&node.name));
     }
     Ok(names)
 }
@@ -205,7 +214,8 @@ async fn prepare_bucket(
     // The source may have advanced since the first machine's run. A copy of an earlier format has no markers.
     let is_further_machine = arguments.position.is_latest()
         && copied_id.is_some()
-        && log_nodes.iter().all(|node| !prepared_nodes.contains(&&node.name));
+        && log_nodes.iter().all(|node| !prepared_nodes.contains(&&node.name))
+        && !(prepared_nodes.is_empty() && has_object(store, &get_position_marker_path(latest.watermark)).await?);
     if is_unused_restore(&latest)
         && copied_id.is_none_or(|id| id == source_id)
         && (latest.watermark == lsn || is_further_machine)
@@ -216,6 +226,10 @@ async fn prepare_bucket(
         return Ok(complete_restore(store, latest).await?);
     }
     check_member_count(config, &source, &manifest).await?;
+    if !arguments.position.is_latest() && latest.watermark == Lsn::ZERO {
+        let marker_path = get_position_marker_path(lsn);
+        store.put(&marker_path, PutPayload::new()).await.with_context(|| format!("cannot write {marker_path}"))?;
+    }
     eprintln!("copying {} files at LSN {lsn}", manifest.get_file_count());
     Ok(RestoreCopy::open(&source_config, manifest, lsn, &config.object_store)?.run_copy(members).await?)
 }
