@@ -7,6 +7,7 @@ An independent attempt, by reading and on local clusters of an overloaded machin
 - [DDL on the cluster views broke `pg_dump` on nodes of the previous release](../bugs/ddl_on_cluster_views_breaks_old_nodes.md).
 - [With TLS, commands sent the peer password in clear text on request](../bugs/peer_password_in_clear_text.md).
 - [A restore of the last watermark completed an interrupted restore of an earlier position](../bugs/restore_completes_an_earlier_position.md).
+- [Other nodes reported a row wait before the waiter's own node](../bugs/own_node_reports_row_wait_late.md). The full test suite found this one.
 - A malformed time got only the parser's message, such as `unparsed input " CET" remains`. The error now names the expected form.
 
 ## Held

@@ -68,6 +68,21 @@ def test_blocker_is_found_and_terminated(
         assert operator.execute(LOCK_WAITS_SQL).fetchall() == []
 
 
+def test_own_node_reports_a_wait_no_later_than_the_others(cluster: Cluster, connections: list[Connection]) -> None:
+    waiter, holder, operator = connections
+    query = f"SELECT pg_blocking_pids({waiter.info.backend_pid})"
+    expected_rows = [([holder.info.backend_pid],)]
+    with cluster.connect_postgres(0) as neighbor:
+        assert neighbor.execute(query).fetchall() == [([],)]
+        holder.execute(f"BEGIN; {UPDATE_SQL}")
+        waiter.pgconn.send_query(UPDATE_SQL.encode())
+        # Without a pause between polls, since the nodes differed for only 0.1 s.
+        assert any(operator.execute(query).fetchall() == expected_rows for _ in range(10_000))
+        assert neighbor.execute(query).fetchall() == expected_rows
+    holder.execute("ROLLBACK")
+    assert receive_outcome(waiter.pgconn) == b"1"
+
+
 def test_cancel_keeps_the_session(connections: list[Connection]) -> None:
     target, operator, _ = connections
     target.pgconn.send_query(b"SELECT pg_sleep(100)")

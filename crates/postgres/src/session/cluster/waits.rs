@@ -20,7 +20,7 @@ use crate::session::gateway;
 use crate::transaction::catalog::shared::get_peer_transactions;
 use crate::transaction::catalog::store;
 use crate::transaction::waits::local_waits::iter_processes;
-use crate::transaction::waits::{REMOTE_PID, get_wait_event, list_blocking_pids};
+use crate::transaction::waits::{REMOTE_PID, are_storage_waits_listed, get_wait_event, list_blocking_pids};
 
 /// A statement that asks about each of thousands of sessions reuses the graph for this long.
 const MAX_GRAPH_AGE: Duration = Duration::from_millis(200);
@@ -126,7 +126,8 @@ unsafe fn collect_waits() -> (BTreeMap<Participant, i32>, Vec<(Participant, Part
         row_holders.entry(edge.waiter).or_default().push(edge.holder);
     }
     let mut edges = Vec::new();
-    for edge in waits.edges.iter().filter(|edge| matches!(edge.waiter, Participant::Transaction(_))) {
+    let is_listed = |waiter| pids.get(waiter).is_some_and(|&pid| are_storage_waits_listed(pid));
+    for edge in waits.edges.iter().filter(|edge| is_listed(&edge.waiter)) {
         match edge.holder {
             row @ Participant::Row { .. } => {
                 edges.extend(row_holders.get(&row).into_iter().flatten().map(|&holder| (edge.waiter, holder)));

@@ -102,10 +102,16 @@ pub unsafe fn list_row_waits() -> Vec<(i32, BTreeSet<i32>)> {
     pids.filter_map(|pid| Some((pid, list_holder_pids(waits.as_ref().ok()?, pid)))).collect()
 }
 
+/// Returns whether the holders that block `pid` in storage are reported. A backend's are once it shows the wait.
+pub unsafe fn are_storage_waits_listed(pid: i32) -> bool {
+    let process = pg_sys::BackendPidGetProc(pid);
+    pid >= FIRST_SESSION_NUMBER || !process.is_null() && is_waiting_for_storage(process)
+}
+
 /// Returns the processes that block `pid`. A transaction that has left its backend has its session's number instead.
 pub unsafe fn list_blocking_pids(pid: i32) -> Vec<i32> {
-    let process = pg_sys::BackendPidGetProc(pid);
-    if pid < FIRST_SESSION_NUMBER && (process.is_null() || !is_waiting_for_storage(process)) {
+    if !are_storage_waits_listed(pid) {
+        let process = pg_sys::BackendPidGetProc(pid);
         let holder_pids = crate::ddl::locks::get_blocking_pids(pid);
         return if table_waits::is_unlisted(process) { Vec::new() } else { holder_pids };
     }
