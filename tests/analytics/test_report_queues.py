@@ -22,9 +22,9 @@ SCHEMA = """
     CREATE TABLE sales AS SELECT generate_series(1, 1000) AS id;
     CREATE TABLE notes (id integer PRIMARY KEY);
     ANALYZE sales;
-    CREATE FUNCTION get_cpu_seconds() RETURNS numeric
+    CREATE FUNCTION get_cpu_seconds() RETURNS numeric PARALLEL SAFE
         RETURN split_part(split_part(pg_read_file('/proc/self/stat'), ') ', 2), ' ', 12)::numeric / 100;
-    CREATE FUNCTION use_cpu(seconds numeric) RETURNS boolean LANGUAGE plpgsql AS $$
+    CREATE FUNCTION use_cpu(seconds numeric) RETURNS boolean LANGUAGE plpgsql PARALLEL SAFE AS $$
         DECLARE end_seconds numeric := get_cpu_seconds() + seconds;
         BEGIN
             WHILE get_cpu_seconds() < end_seconds LOOP FOR step IN 1..100000 LOOP END LOOP; END LOOP;
@@ -172,12 +172,41 @@ def test_lock_holders_do_not_wait_for_a_slot(clients: Clients) -> None:
     assert receive_outcome(reader.pgconn) == b"t"
 
 
+def test_advisory_lock_holder_does_not_wait_for_a_slot(clients: Clients) -> None:
+    """A node cannot see whether the lock has waiters on other nodes."""
+    clients.start_endless_plan()
+    holder = clients.connect("SET waterline.max_report_wait = 0; SELECT pg_advisory_lock(2)")
+    assert receive_result(holder, LONG_PLAN) == b"t"
+    holder.execute("SELECT pg_advisory_unlock(2)")
+    assert receive_result(holder, LONG_PLAN) == b"40001"
+
+
+def test_workers_of_a_function_in_a_lock_holder_do_not_wait_for_a_slot(clients: Clients) -> None:
+    clients.observer.execute("""
+        CREATE FUNCTION use_worker_cpu() RETURNS SETOF boolean LANGUAGE plpgsql SET debug_parallel_query = on AS $$
+            BEGIN RETURN QUERY SELECT use_cpu(2.5); END $$""")
+    clients.start_endless_plan()
+    holder = clients.connect("SET waterline.max_report_wait = 0; BEGIN; SELECT FROM sales LIMIT 1 FOR UPDATE")
+    assert receive_result(holder, "SELECT use_worker_cpu()") == b"t"
+
+
 def test_blocked_plan_holds_no_slot(clients: Clients) -> None:
     holder = clients.connect("SELECT pg_advisory_lock(1)")
     clients.send_query(f"{LONG_PLAN}, pg_advisory_xact_lock(1)")
     clients.wait_for_sessions("wait_event = 'advisory'", 1)
     assert receive_result(clients.connect(), LONG_PLAN) == b"t"
     holder.close()
+
+
+def test_report_that_waits_for_a_query_server_holds_no_slot(clients: Clients) -> None:
+    clients.observer.execute(f"""
+        CREATE FUNCTION count_pairs() RETURNS bigint LANGUAGE plpgsql AS $$
+            DECLARE pair_count bigint;
+            BEGIN PERFORM use_cpu(0.3); {REPORT} INTO pair_count; RETURN pair_count; END $$""")
+    clients.fill_query_server()
+    clients.send_query("SELECT count_pairs()", LARGE_SETTING)
+    clients.wait_for_statements("waiting", 1)
+    assert receive_result(clients.connect("SET waterline.max_report_wait = 3"), "SELECT use_cpu(0.3)") == b"t"
 
 
 def test_parallel_workers_wait_with_their_leader(clients: Clients) -> None:

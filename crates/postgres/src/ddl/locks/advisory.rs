@@ -19,6 +19,7 @@ use waterline_transaction::{LockMode, WaitPolicy};
 use waterline_types::{Error, ErrorKind, Result, ShardId, ShardSet, TableId};
 
 use super::fence::{LockKind, get_wait_policy};
+use crate::access::executor::reports::HOLDS_ADVISORY_LOCK;
 use crate::ddl::publish::capture;
 use crate::pg::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::pg::error::{OrRaise, Report};
@@ -207,6 +208,7 @@ impl AdvisoryLock {
         // The next statement must see what the previous holder committed.
         crate::transaction::snapshot::discard_position();
         super::count_cluster_lock();
+        HOLDS_ADVISORY_LOCK.set(true);
         true
     }
 }
@@ -339,6 +341,7 @@ pub unsafe fn release_unheld_locks() {
     let Some(Session { storage, locks }) = &mut *slot else { return };
     let released: Vec<_> =
         locks.extract_if(.., |lock, _| !lock.is_held_locally()).map(|(_, numbers)| numbers).collect();
+    HOLDS_ADVISORY_LOCK.set(!locks.is_empty());
     let result = if locks.is_empty() {
         block_on(storage.rollback())
     } else {

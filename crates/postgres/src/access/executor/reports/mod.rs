@@ -4,8 +4,8 @@
 //! CPU time. No estimate is involved. At each further tick it must hold one of the node's [`slots`], and yields to transactions.
 //!
 //! **Invariant.** A process pauses only in `pace_report`, which runs in `CHECK_FOR_INTERRUPTS` and so under no lightweight lock. It
-//! pauses only in a SELECT whose transaction has no write, no row lock and no other lock that a process waits for. All waits of one
-//! query, including those for a query server, last for `waterline.max_report_wait` at most. No state outlives the query.
+//! pauses only in a SELECT whose transaction has no write, no row lock, no advisory lock and no other lock that a process waits for.
+//! All waits of one query, including those for a query server, last for `waterline.max_report_wait` at most. No state outlives it.
 
 mod slots;
 
@@ -48,6 +48,8 @@ static MAX_WAIT_SECONDS: GucSetting<i32> = GucSetting::<i32>::new(60);
 /// The signal handler uses these two.
 static IS_PACED: AtomicBool = AtomicBool::new(false);
 static TICK_COUNT: AtomicU32 = AtomicU32::new(0);
+/// The holder never pauses, because the lock's waiters on other nodes are not visible here.
+pub static HOLDS_ADVISORY_LOCK: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static STATE: BackendLocal<State> = BackendLocal::new(State {
     default_slot_count: Cell::new(1),
     has_timer: Cell::new(false),
@@ -103,21 +105,23 @@ impl QueryScope {
     /// Returns `None` in a nested query and in a background worker.
     #[inline]
     pub unsafe fn enter(statement: &pg_sys::PlannedStmt) -> Option<Self> {
-        if STATE.is_in_query.get() || !STATE.has_timer.get() && !try_start_timer() {
+        if !STATE.has_timer.get() && !try_start_timer() {
             return None;
         }
-        STATE.is_in_query.set(true);
-        Entry::get_own().count_query();
-        let is_read_only = statement.commandType == pg_sys::CmdType::CMD_SELECT
-            && statement.rowMarks.is_null()
-            && !statement.hasModifyingCTE;
-        TICK_COUNT.store(0, Relaxed);
-        IS_PACED.store(is_read_only, Relaxed);
-        let scope = Self(());
+        let scope = (!STATE.is_in_query.replace(true)).then(|| {
+            Entry::get_own().count_query();
+            let is_read_only = statement.commandType == pg_sys::CmdType::CMD_SELECT
+                && statement.rowMarks.is_null()
+                && !statement.hasModifyingCTE;
+            TICK_COUNT.store(0, Relaxed);
+            IS_PACED.store(is_read_only, Relaxed);
+            Self(())
+        });
+        // The workers of a nested query also read the leader's start time and exemption.
         if statement.parallelModeNeeded {
             begin_report();
         }
-        Some(scope)
+        scope
     }
 }
 
@@ -178,6 +182,7 @@ unsafe fn begin_report() -> bool {
     if !IS_PACED.load(Relaxed)
         || may_hold_row_locks == Some(true)
         || pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
+        || HOLDS_ADVISORY_LOCK.get()
         || Entry::get_leader().is_exempt()
     {
         exempt_report();
@@ -207,6 +212,8 @@ unsafe fn check_backend_budget() {
 pub unsafe fn begin_remote_report() {
     if STATE.is_in_query.get() {
         begin_report();
+        // A wait for a query server counts as one for storage, which would keep the slot.
+        Entry::get_own().leave_queue();
         check_backend_budget();
     }
 }

@@ -82,7 +82,7 @@ impl Entry {
     pub fn clear(&self) {
         self.report_pid.store(0, Relaxed);
         self.start_time_ns.store(0, Relaxed);
-        self.queue.store(0, Relaxed);
+        self.leave_queue();
         self.is_exempt.store(false, Relaxed);
     }
 
@@ -92,6 +92,10 @@ impl Entry {
 
     pub fn set_exempt(&self) {
         self.is_exempt.store(true, Relaxed);
+        self.leave_queue();
+    }
+
+    pub fn leave_queue(&self) {
         self.queue.store(0, Relaxed);
     }
 }
