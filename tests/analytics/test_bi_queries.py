@@ -66,6 +66,21 @@ def test_expression_is_offloaded(cluster: Cluster, local, offloading, expression
     assert fetch_offloaded(cluster, offloading, sql) == local.execute(sql).fetchall()
 
 
+@pytest.mark.parametrize(
+    ("template", "is_offloaded"),
+    [
+        ("SELECT region FROM {0} WHERE total = (SELECT max(total) FROM {0})", False),
+        ("SELECT array_agg(total ORDER BY total) FROM {0} JOIN {0} USING (total)", False),
+        ("WITH sums AS NOT MATERIALIZED {0} SELECT array_agg(1) FROM sums JOIN sums AS copies USING (total)", False),
+        ("WITH sums AS {0} SELECT region FROM sums WHERE total = (SELECT max(total) FROM sums)", True),
+    ],
+)
+def test_float_sum_equals_itself(local, offloading, template: str, is_offloaded: bool) -> None:
+    sql = template.format("(SELECT region, sum(total_amount::float8 / 7) AS total FROM orders GROUP BY 1)")
+    assert bool(explain_offload(offloading, sql).node_name) == is_offloaded
+    assert offloading.execute(sql).fetchall() == local.execute(sql).fetchall() != []
+
+
 @pytest.mark.parametrize("pattern", ["Ro|Road", "(R|Road)", "R*(Road|o)", "(R(o)|Road)", "(Ro|x)|Road"])
 def test_alternation_finds_the_longest_match(local, offloading, pattern: str) -> None:
     sql = f"SELECT max(regexp_substr(label, '{pattern}')) FROM events WHERE label = 'Road 7'"

@@ -131,8 +131,12 @@ pub unsafe fn get_function_name(function: Oid, collation: Oid) -> Result<String>
 
 /// Returns whether two runs of `call` over the same rows may have different results.
 pub unsafe fn depends_on_input_order(call: &pg_sys::Aggref) -> bool {
-    let name = copy_text(pg_sys::get_func_name(call.aggfnoid));
-    name == "string_agg" || SUMMING_AGGREGATES.contains(&&*name) && classify_type(call.aggtype) == Ok(TypeClass::Float)
+    copy_text(pg_sys::get_func_name(call.aggfnoid)) == "string_agg" || is_float_sum(call.aggfnoid, call.aggtype)
+}
+
+pub unsafe fn is_float_sum(function: Oid, result_type: Oid) -> bool {
+    classify_type(result_type) == Ok(TypeClass::Float)
+        && SUMMING_AGGREGATES.contains(&&*copy_text(pg_sys::get_func_name(function)))
 }
 
 /// Returns the name of the variadic function that follows a path as `function` does, whose second argument is the array of its steps.

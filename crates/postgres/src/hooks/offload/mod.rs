@@ -14,6 +14,7 @@ mod correlation;
 mod estimate;
 mod expression;
 mod fallback;
+mod float_sums;
 mod keys;
 mod parameters;
 mod projection;
@@ -97,9 +98,11 @@ pub unsafe fn plan_query(
         && let estimate = ReadEstimate::from_statement(&*statement)
         && is_large(&estimate)
     {
-        let result = check_gain(&estimate, query, &*(*statement).planTree);
+        let sum_check = float_sums::check_float_sums(query);
+        let may_split = sum_check.is_ok() && (*statement).rowMarks.is_null() && !(*statement).hasModifyingCTE;
+        let result = sum_check.and_then(|()| check_gain(&estimate, query, &*(*statement).planTree));
         refusal = result.and_then(|()| scan::add_custom_scan(&mut *statement, query, estimate.local_row_count)).err();
-        if refusal.is_some() && (*statement).rowMarks.is_null() && !(*statement).hasModifyingCTE {
+        if refusal.is_some() && may_split {
             statement = subqueries::plan_subqueries(query, options, &plan_locally).unwrap_or(statement);
         }
     }
