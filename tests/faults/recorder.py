@@ -2,8 +2,10 @@
 
 import random
 import re
+import sys
 import threading
 import time
+import traceback
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
@@ -42,6 +44,8 @@ ERROR_DELAY_SECONDS = 0.1
 RECOVERY_TIMEOUT_SECONDS = 120
 # Enough that a leaked lock on a hot account blocks every writer first.
 RECOVERY_COMMIT_COUNT = 100
+ACTIVITY_QUERY = """SELECT node, pid, state, wait_event, (now() - query_start)::text, left(query, 100)
+    FROM waterline.cluster_activity WHERE state <> 'idle'"""
 
 
 class Recorder:
@@ -130,6 +134,17 @@ class Recorder:
             if future.done():
                 future.result()
 
+    def wait_for_clients(self) -> None:
+        """After a timeout, prints the threads' stacks and the running statements, to identify the blocked client."""
+        for future in self.futures:
+            try:
+                future.result(RECOVERY_TIMEOUT_SECONDS)
+            except TimeoutError:
+                for frame in sys._current_frames().values():
+                    print("".join(traceback.format_stack(frame)))
+                print(*self.cluster.query(ACTIVITY_QUERY), sep="\n")
+                raise
+
     def read_final_state(self) -> None:
         self.cluster.tier(evict=True)
         columns = "session, sequence, source, target, amount, source_version, target_version, ticket"
@@ -191,8 +206,7 @@ def record_history(
         yield recorder
         recorder.wait_for_full_service()
         recorder.stop_event.set()
-        for future in recorder.futures:
-            future.result(RECOVERY_TIMEOUT_SECONDS)
+        recorder.wait_for_clients()
         recorder.read_final_state()
         if violations := check_history(recorder.history):
             raise AssertionError(f"{len(violations)} violations:\n" + "\n".join(violations[:20]))
