@@ -50,3 +50,41 @@ Loading orders and lines through SQL on 20 connections ran at 364,000 orders a s
 
 **Questions.** One machine cannot offer 140,000 transactions a second through PostgreSQL. Do commit blocks lift that limit on the same layout, and what binds next?
 Do 50 analysts still slow the orders? Does the built-in store work on several machines?
+
+**Method.** A release build of cd235bc4 on 39 machines: the layout above with three store nodes and 8 clients. It took 103 core-hours. The history began with 20 million evicted orders and ended with 92 million,
+on which the six invariants held. **Each column is one run**, of 15 to 25 s after a warm-up unless stated. Latencies come from a tenth of the transactions, or a fiftieth in the long run, so
+the rows were not compared with the acknowledgements. These machines lost at most 0.5 cores to their hosts and had a round trip of 2 to 3 ms instead of 4. **So part of each gain is the machines'.** b3081022 did not run on them.
+
+| | Daily peak | With 50 analysts | Burst | Burst for 300 s, leader killed | Saturated | Saturated | 10% old refunds |
+|---|---|---|---|---|---|---|---|
+| Compute machines, connections | 4, 5,000 | 4, 5,000 | 16, 10,000 | 16, 10,000 | 16, 10,000 | 16, 20,000 | 16, 10,000 |
+| **Done, thousands a second** | 40.2 of 40 | 39.9 of 40 | 199.7 of 200 | 199.6 of 200 | **227** | **259** | 145 |
+| Limit | 110 | 110 | 440 | 440 | 440 | 440 | 440 |
+| **Hot p50, p90, p99 ms** | 10, 12, 22 | 9, 12, **23** | 15, 22, 48 | 14, 19, 53 | 42, 57, 91 | 52, 118, 522 | 17, 25, 46 |
+| Slowest | 67 | 98 | 152 | 785 | 268 | 1,993 | 3,758 |
+| Bare chain's p50, p99 | 9, 22 | 9, 18 | 11, 48 | 10, 35, in the first 18 s | 12, 53 | 15, 50 | 11, 53 |
+| Refunds' p99 | 54 | 32 | 68 | 90 | 133 | 594 | **4,455** |
+| Leader to a majority, mean ms; its sync | 3.6; 0.3 | 2.8; 0.3 | 6.8; 0.4 | 6.4; 0.2 | **20.5**; 0.6 | **17.2**; 0.6 | 6.5; 0.4 |
+| Cores of a compute machine: user, kernel, idle | 2.3, 2.3, 3.5 | 2.2, 2.5, 3.3 | 2.6, 2.0, 3.3 | 2.5, 2.0, 3.5 | 2.2, 1.4, 4.3 | 2.8, 2.0, 3.1 | 2.5, 2.1, 3.3 |
+| Of the leader's | 1.2, 1.6, 4.9 | 0.8, 1.3, 5.8 | 2.2, 1.5, 4.0 | | 4.0, 1.8, **2.0** | 4.0, 1.7, **2.2** | 2.3, 1.8, 3.7 |
+| Of a page server's | 0.6, 0.9, 6.5 | 0.4, 0.8, 6.9 | 1.3, 1.7, 5.0 | 1.4, 1.8, 4.8 | 1.7, 1.8, 4.3 | 1.9, 1.8, 4.1 | 2.2, 1.7, 3.9 |
+| µs a transaction: gateways, backends | 208, 99 | 208, 105 | 177, 100 | 176, 79 | 126, 76 | 124, 101 | 202, 164 |
+| Leader, followers, page servers | 42, 41, 139 | 28, 41, 91 | 13, 19, 58 | | 19, 16, 64 | 17, 20, 61 | 18, 20, 121 |
+| MB/s out of the leader | 20 | 21 | 67 | | 74 | 85 | 52 |
+| Analytics lag at the end, s | 3.3 | 3.2 | 2.6 | At most 3.6 in 33 samples | 3.2 | 2.5 | 7.7 |
+
+No client got an error. No machine waited for its disk for more than 0.1 cores.
+
+### Why the slowest were slowest
+
+- **Daily peak and burst: waiting for round trips.** The p99 is the bare chain's. 61 to 63% of the transactions prefetched a customer.
+- **Saturation: waiting for the leader's machine.** A commit takes 17 to 20 ms there instead of 7, with three quarters of its cores busy while compute machines are 39 to 54% idle. No thread exceeds 0.7 cores. The leader's
+  process takes 17 to 19 µs a commit, against 13 in the burst, and that machine was not profiled. The candidates are its three connection threads, the column compression of 4 to 6 µs, and its links: it sends about 25 MB/s to each follower, through tunnels
+  that carried 40 to 60 in the earlier runs. Try `log_threads` first.
+- **20,000 connections: backends start** 173 times a second, and the p99 is 522 ms. The cause of those starts is unknown.
+- **Analysts: they now wait, and orders do not.** The query server had 7.8 of 8 cores busy, and finished 1.8 statements a second at a mean of 16 s. Over this run and an earlier one, seven reports were refused after waiting for 60 s.
+  The p99 of the compute node that the analysts used rose from 20 to 26 ms, while those of the three others changed by -8 to +5 ms. That is within the noise of single runs, so a rise of at most 10% is not established.
+  The earlier run lost that node's samples to a fault of the script.
+- **Old refunds: waiting for cold reads**, which took 276 ms on average, with GETs of 141 ms, while the store's machines were 94% idle. They no longer fail. A fold took 3.2 s instead of 1.1.
+  The cause is not established. The page servers missed 199,000 column pages a second, so a cold row in one GET is the next step.
+- **A killed leader** at 200,000 a second raised the p99 to between 280 and 480 ms for three seconds. At 100,000 a second from 5,000 connections, the slowest sampled order took 340 ms.
