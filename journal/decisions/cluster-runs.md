@@ -130,3 +130,14 @@ servers at a p99 of 75 ms and 668 µs of compute time.
 
 The bound for the daily peak: a new order takes four round trips, a sync and about 1.5 ms of batching. At this network's 2.3 to 4 ms that is 11 to 18 ms,
 and the medians were 17, 18 and 25. The round trip's own p99 was 6 to 10 ms, and a cluster with 1,500 transactions a second had a p99 of 17 to 31 ms.
+
+## The burst on 22 servers
+
+3caf2cde on 22 servers, the function form in a closed loop for 120 s. **It did not reach 200,000 a second.**
+
+| Connections | Per second | Hot p50, p99 ms | Bare chain's p50, p99 ms |
+|---|---|---|---|
+| 5,760 | 90,236 | 58, 155 | 34, 100 |
+| 9,984 | 87,744, and 130,006 in the best 10 s | 39, 173 | 33, 107 |
+
+In the second run, the increments of the five busiest customers queued for up to 93 s. That build expired their [waits](../../docs/guide/transactions.md#increments) after 0.1 s.

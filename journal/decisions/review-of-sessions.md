@@ -15,6 +15,7 @@ A model that had not written c528bc56, d153faf5 or 09e24d23 read them, and ran t
 With the tenant in `application_name` they shared one. All 9 original cases of `test_folded_value_stays_in_its_session` failed without the check.
 
 **Rejected for the arrays.** Marking every folded built-in call once a backend has seen a user's immutable function would undo the gain of 09e24d23. A comparison that depends on the session also corrupts its indexes in PostgreSQL.
+The later fix marks only built-in functions that take an array, a row or a range.
 
 ## The rewritten tests
 

@@ -85,6 +85,8 @@ def test_immutable_function_keeps_plans(shared_cluster: Cluster, sessions):
         "current_setting('app.tenant')::int::tenant_id + %(zero)s",
         "cast_row(ROW(0))",
         "(greatest('(0)'::ranked_row, '(1)')).id",
+        "(ARRAY['(0)'::ranked_row] < ARRAY['(1)'::ranked_row])::int",
+        "(record_lt(ROW('(0)'::ranked_row), ROW('(1)'::ranked_row)))::int",
     ],
 )
 def test_folded_value_stays_in_its_session(sessions, expression: str):

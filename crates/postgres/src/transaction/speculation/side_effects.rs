@@ -152,8 +152,8 @@ pub unsafe fn is_stateless_function(function_oid: Oid) -> bool {
 
 unsafe fn check_folding(function_oid: Oid, class: FunctionClass) {
     // A SET clause can put a foldable function into a later class.
-    if class >= FunctionClass::Foldable && function_oid.to_u32() >= pg_sys::FirstNormalObjectId {
-        pool::constant_folding::observe_prepared_call();
+    if class >= FunctionClass::Foldable || function_oid.to_u32() < pg_sys::FirstNormalObjectId {
+        pool::constant_folding::observe_prepared_call(function_oid);
     }
 }
 
