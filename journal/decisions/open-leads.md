@@ -47,3 +47,14 @@ On aa948e00, at a load average of 95 to 255, no run lost data or answered wrongl
 These runs omit restores, five log nodes, and partitions with proxies that were not starved.
 
 On c2728cfa, after one more fix, seed 771203 passed with the default timeouts and a standby, without proxies or bulk statements: 42,181 operations under 31 faults.
+
+## After cd235bc4
+
+| Lead | State |
+|---|---|
+| `test_page_server_faults_during_evictions_keep_the_promises[True]` timed out once, at a load average near 200, while it waited for its clients to stop. Commits had resumed after every fault | Cause unknown, and the history was not checked. Six runs of the same build passed, three at a time. The recorder now prints the stacks and the running statements at that timeout. New on those clients' paths are the reports' slots, the catalog's read endpoint and hedged reads |
+| A report's yield to transactions is not bounded by `waterline.max_report_wait` | On saturated cores, 2.4 s of CPU time took 6 to 13 s |
+| The catalog does not limit concurrent reads | 300 stalled reads took 434 MB, and a fold still took 0.4 s |
+| A submission that names one large write in many increments makes the leader copy that row each time | From reading. No compute node sends one. Ascending write indexes in `summarize_commit` would exclude it |
+| `ALTER INDEX RENAME` leaves the old name in the storage descriptor | Seen while attaching a computed history. No effect on an answer is known |
+| A migration keeps a setting that the source has reset between `start` and `cutover` | Stated in the guide |

@@ -5,7 +5,7 @@ A model that did not write them read the code and compared offloaded with local 
 | Tried | Result |
 |---|---|
 | 322 random steps on two tables: updates, deletes, key changes, `TRUNCATE`, rewrites, rollbacks, folds, evictions and older snapshots | No difference |
-| About 9,000 sums of a balanced ledger under two writers, over 1,700 of them offloaded, across folds, a paused and a killed query server, and a killed page server | Every sum was 0, with no duplicate key and no error |
+| About 9,000 sums of a balanced ledger under two writers, about 1,000 of them offloaded by the first compute node, across folds, a paused and a killed query server, and a killed page server | Every sum was 0, with no duplicate key and no error |
 | 54 statements with subqueries: order, views, row security, column privileges, outer references, rescans, recursion, `FOR UPDATE`, volatile functions, errors in unread rows | No difference, also as a restricted role and with nested loops only |
 | About 670 statements on edge values, 300 of them offloaded: patterns, JSON, casts, 128-bit division, output styles and time zones | No difference, except for which of two equal numerics `DISTINCT` keeps |
 | The last two with a query server of b3081022 | The same |
