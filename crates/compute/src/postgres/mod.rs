@@ -265,7 +265,7 @@ impl Instance {
 
     /// Runs `script` in single-user mode, without the operator's settings, which would change what it does.
     async fn run_script(&self, script: &str) -> anyhow::Result<()> {
-        self.write_file("postgresql.conf", settings::render_script_settings(&self.installation)?)?;
+        self.write_file("postgresql.conf", settings::render_script_settings(&self.context, &self.installation)?)?;
         let mut backend = self.build_command("postgres");
         backend.args(["--single", "-j", "-O", "-c", "exit_on_error=on", "-c", "log_min_error_statement=panic"]);
         // PostgreSQL's working directory is the data directory.

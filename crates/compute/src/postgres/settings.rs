@@ -72,12 +72,18 @@ fn get_library_path(installation: &Installation) -> anyhow::Result<String> {
     Ok(format!("$libdir:{}", library_directory.display()))
 }
 
-/// Returns the settings for the scripts that prepare a data directory. They depend on no node.
-pub fn render_script_settings(installation: &Installation) -> anyhow::Result<String> {
+/// The extension needs this setting to load at all, so it applies wherever the node's other settings are omitted.
+fn get_untested_version_value(context: &NodeContext) -> &str {
+    find_setting(&context.node.postgres_settings, UNTESTED_VERSION_SETTING).unwrap_or("off")
+}
+
+/// Returns the settings for the scripts that prepare a data directory. Their result depends on no node.
+pub fn render_script_settings(context: &NodeContext, installation: &Installation) -> anyhow::Result<String> {
     let library_path = get_library_path(installation)?;
     let settings = [
         ("dynamic_library_path", library_path.as_str()),
         ("shared_preload_libraries", PRELOADED_LIBRARIES),
+        (UNTESTED_VERSION_SETTING, get_untested_version_value(context)),
         // A script's time goes mostly into initializing shared memory.
         ("shared_buffers", "16MB"),
         ("superuser_reserved_connections", "0"),
@@ -96,11 +102,8 @@ pub fn render_settings(
     let log_budgets = context.config.iter_nodes(waterline_protocol::Role::Log).map(|node| node.disk_budget.as_u64());
     // Rows that commit as files are cold, so only a load that would occupy much of the log takes that path.
     let bulk_load_threshold_kib = log_budgets.map(|budget| budget / 4 / 1024).fold(MAX_BULK_THRESHOLD_KIB, u64::min);
-    // The extension needs it to load at all, so it applies also where `user_lines` has only a part of the node's settings.
-    let allows_untested_version =
-        find_setting(&context.node.postgres_settings, UNTESTED_VERSION_SETTING).unwrap_or("off");
     let settings = [
-        (UNTESTED_VERSION_SETTING, allows_untested_version.to_owned()),
+        (UNTESTED_VERSION_SETTING, get_untested_version_value(context).to_owned()),
         ("waterline.bulk_load_threshold", bulk_load_threshold_kib.to_string()),
         ("port", connections.port.to_string()),
         ("cluster_name", context.node.name.to_string()),
