@@ -1,5 +1,8 @@
 """The catalog must serve every pin, also one that `pin create --at-lsn` has put between two watermarks."""
 
+import duckdb
+import pytest
+
 from harness import Cluster
 from harness.engines import attach_catalog, create_duckdb
 
@@ -52,8 +55,20 @@ def test_pin_after_each_statement_of_one_fold(start_cluster) -> None:
         states.append((cluster.get_current_lsn(), cluster.query("SELECT * FROM orders ORDER BY id")))
     cluster.query("DROP TABLE orders")
     cluster.tier()
+
+    def read_pin(lsn: int, reader_token: str) -> list[tuple]:
+        with create_duckdb() as connection:
+            namespace = f"public_pin_at{lsn}"
+            attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", reader_token, namespace)
+            return connection.execute("SELECT * FROM orders ORDER BY id").fetchall()
+
+    drop_column_lsn = states[-2][0]
     for lsn, expected in states:
         cluster.run_command("pin create", f"at{lsn}", f"--at-lsn={lsn}")
-        with create_duckdb() as connection:
-            attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, f"public_pin_at{lsn}")
-            assert connection.execute("SELECT * FROM orders ORDER BY id").fetchall() == expected
+        assert read_pin(lsn, cluster.get_config()["credentials"]["analytics_token"]) == expected
+        if lsn < drop_column_lsn:
+            assert read_pin(lsn, token) == expected
+        else:
+            # The pinned files still hold the dropped column, which a grant must not reveal.
+            with pytest.raises(duckdb.HTTPException, match="hold the values of a dropped column"):
+                read_pin(lsn, token)
