@@ -14,11 +14,15 @@
 - [One position per query through a stateless catalog](decisions/catalog-positions.md)
 - [Replicating the catalog as rows](decisions/catalog-replication.md)
 - [The change feed](decisions/change-feed.md)
+- [Shortening CI](decisions/ci-duration.md)
 - [Client connections in the gateway](decisions/client-connections.md)
+- [Diagnosis across nodes](decisions/cluster-diagnosis.md)
 - [Toward 200,000 a second on separate machines](decisions/cluster-runs.md)
 - [Format 4: a cluster version, timestamps and attachments](decisions/cluster-version.md)
 - [Waterline's own index inside Parquet files](decisions/column-file-index.md)
 - [Validation at the log leader, by column](decisions/column-validation.md)
+- [Commit blocks](decisions/commit-blocks.md)
+- [Computing the history instead of storing it](decisions/computed-history.md)
 - [Mistakes that `config check` accepted](decisions/configuration-checks.md)
 - [Why a third of the cores were idle](decisions/core-binding.md)
 - [What the bug fixes since a0916a8 cost in speed](decisions/cost-of-bug-fixes.md)
@@ -27,6 +31,7 @@
 - [What the bug fixes since 39505730 cost in speed](decisions/cost-of-version-5-fixes.md)
 - [Costs that grew with the history](decisions/costs-that-grow-with-history.md)
 - [Rotating credentials without a restart](decisions/credential-rotation.md)
+- [Probing a silent compute node](decisions/dead-compute-probe.md)
 - [Scans over deleted keys](decisions/deleted-keys.md)
 - [Deletes that race a compaction](decisions/deletes-across-compaction.md)
 - [Deploying from the docs alone, and stopping a node without failing a commit](decisions/deployment-trial.md)
@@ -59,6 +64,7 @@
 - [Latency between machines](decisions/latency-between-machines.md)
 - [Keeping the hot rows](decisions/layers-across-restarts.md)
 - [Packets and bytes at the log leader](decisions/leader-packets.md)
+- [Other libraries' calls are redirected in the server's symbol table](decisions/library-calls.md)
 - [Live migration](decisions/live-migration.md)
 - [Our own storage under `s3s`](decisions/local-object-store.md)
 - [The lock convoy](decisions/lock-convoy.md)
@@ -69,6 +75,7 @@
 - [Tiering with many active tables](decisions/many-tables.md)
 - [The daily peak on nine servers](decisions/nine-servers.md)
 - [LISTEN and NOTIFY across compute nodes](decisions/notifications.md)
+- [Offloading what BI tools send](decisions/offloading-bi-queries.md)
 - [Online index builds](decisions/online-index-builds.md)
 - [Leads that have no test](decisions/open-leads.md)
 - [Sequences that ascend across the cluster](decisions/ordered-sequences.md)
@@ -88,13 +95,18 @@
 - [Races in the regression tests](decisions/races-in-regression-tests.md)
 - [Races in the cluster tests](decisions/races-in-tests.md)
 - [Removing the caveats that described wrong results](decisions/remaining-caveats.md)
+- [Keeping reports away from the orders](decisions/report-isolation.md)
 - [Crates, layers and areas](decisions/repository-layout.md)
 - [Statements that made a request for each row](decisions/requests-per-row.md)
+- [Restoring to a time, and the speed of the copy](decisions/restore-to-a-time.md)
 - [Review of the fast paths of transaction blocks](decisions/review-of-block-round-trips.md)
 - [Review of bulk jobs](decisions/review-of-bulk-jobs.md)
+- [Review of the catalog's S3 endpoint](decisions/review-of-catalog-endpoint.md)
 - [Review of the change feed](decisions/review-of-change-feed.md)
+- [Review of commit blocks](decisions/review-of-commit-blocks.md)
 - [Review of restated compute, restore and upgrade tests](decisions/review-of-compute-tests.md)
 - [Review of detached blocks](decisions/review-of-detached-blocks.md)
+- [Review of library calls, unique workers, database rules and the purge of children](decisions/review-of-extensions.md)
 - [Review of gateway reads](decisions/review-of-gateway-reads.md)
 - [Review of GIN and hash indexes](decisions/review-of-inverted-indexes.md)
 - [Review of live migration](decisions/review-of-live-migration.md)
@@ -102,18 +114,26 @@
 - [Review of offloading](decisions/review-of-offloading.md)
 - [Review of online index builds](decisions/review-of-online-index-builds.md)
 - [Review of the query server's joins and caches](decisions/review-of-query-joins-and-caches.md)
+- [Review of the wider offload, the change cache and the report queues](decisions/review-of-reports.md)
 - [Review of restated analytics tests and rewritten fault tests](decisions/review-of-restated-tests.md)
+- [Review of restores to a time, diagnosis across nodes and the probe of compute nodes](decisions/review-of-restore-and-diagnosis.md)
 - [Review of credential rotation, column compression, admission and increment waits](decisions/review-of-rotation-and-log-columns.md)
+- [Review of session-ending errors, the attempt's state and shared plans](decisions/review-of-sessions.md)
 - [Review of the statement cache and of the newly batched locks](decisions/review-of-statement-cache.md)
+- [Review of the store's nodes, throttling and compaction rules](decisions/review-of-store-nodes.md)
 - [Review of the changes for tail latency](decisions/review-of-tail-latency.md)
 - [Independent test of notifications, and of four fixes of wrong answers](decisions/review-of-waits-and-notifications.md)
 - [Review of the tests that the member registry and format 4 changed](decisions/review-restore-and-format-4.md)
 - [The roofline of the storage roles](decisions/roofline.md)
 - [Fewer round trips: increments and reservations](decisions/round-trips.md)
+- [The formats of row blocks and of key ranges](decisions/row-blocks-and-key-ranges.md)
 - [The row cache and speculation](decisions/row-cache-and-speculation.md)
+- [Throttling, `RequestTimeout` and late reads](decisions/s3-throttling-and-hedging.md)
 - [Scans inside PostgreSQL](decisions/scans-in-postgres.md)
 - [Scheduling on one machine](decisions/scheduling.md)
 - [Sequence ranges](decisions/sequence-ranges.md)
+- [A limit of the node ends the session](decisions/session-ending-errors.md)
+- [Three common setups that turned sharing off](decisions/sharing-plans-and-pools.md)
 - [Short reads](decisions/short-reads.md)
 - [The production client in the simulator](decisions/simulated-client.md)
 - [Binding the nodes that DDL skips](decisions/skipped-nodes.md)
@@ -121,26 +141,32 @@
 - [A cache for unprepared statements](decisions/statement-cache.md)
 - [Partitions, subplans, CTEs and OR](decisions/statement-forms.md)
 - [What still grew under steady load](decisions/steady-state.md)
+- [The built-in store on several nodes](decisions/store-of-several-nodes.md)
 - [Checking the promises at the full rate](decisions/stress-test.md)
 - [The open loop's tail](decisions/tail-latency.md)
 - [Getting PostgreSQL and the test tools onto a fresh machine](decisions/tools-and-archive.md)
 - [Log entries by column](decisions/transposed-entries.md)
 - [The main job on 200 million orders](decisions/two-hundred-million-orders.md)
+- [A library's background workers run on one node, fenced by a row](decisions/unique-workers.md)
 - [Unreleased work](decisions/unreleased-work.md)
 - [What a statement sees after a wait](decisions/visibility-after-waits.md)
 - [Wait epochs](decisions/wait-epochs.md)
 - [Waits and deadlocks across nodes](decisions/waits-and-deadlocks.md)
+- [Where the time goes on separate machines](decisions/where-time-goes-on-separate-machines.md)
 - [Where the time goes](decisions/where-time-goes.md)
 - [One very large row](decisions/wide-rows.md)
 
 ## Bugs
 
+- [aborted_increments_retain_chunks](bugs/aborted_increments_retain_chunks.md)
 - [activity_garbles_encoded_query](bugs/activity_garbles_encoded_query.md)
 - [Tiering stopped when an added metadata service became active](bugs/added_metadata_service.md)
 - [Updates took FOR UPDATE after ADD COLUMN ... UNIQUE](bugs/added_unique_column_key_lock.md)
 - [advisory_holder_ignores_timeout](bugs/advisory_holder_ignores_timeout.md)
+- [advisory_lock_holder_waits_for_report_slot](bugs/advisory_lock_holder_waits_for_report_slot.md)
 - [An advisory lock ended before its holder's commit was decided](bugs/advisory_lock_released_before_commit.md)
 - [Percentiles, distinct counts and sorts with a limit did not spill](bugs/aggregates_do_not_spill.md)
+- [allow_untested_version_is_ignored](bugs/allow_untested_version_is_ignored.md)
 - [ALTER ignored the temporary tables of other nodes](bugs/alter_ignores_remote_temporary_tables.md)
 - [ALTER TABLE skipped another node's temporary users](bugs/alter_table_skips_remote_temporary_users.md)
 - [ambiguous_lateral_name_is_answered](bugs/ambiguous_lateral_name_is_answered.md)
@@ -172,6 +198,7 @@
 - [DDL skipped a node without a free connection](bugs/busy_node_is_skipped_by_ddl.md)
 - [busy_pipeline_is_refused_forever](bugs/busy_pipeline_is_refused_forever.md)
 - [busy_pipeline_loses_connection](bugs/busy_pipeline_loses_connection.md)
+- [c_nextval_repeats_values](bugs/c_nextval_repeats_values.md)
 - [cached_function_crosses_sessions](bugs/cached_function_crosses_sessions.md)
 - [cached_literal_skips_domain_check](bugs/cached_literal_skips_domain_check.md)
 - [cached_plan_repeats_constant_call](bugs/cached_plan_repeats_constant_call.md)
@@ -193,10 +220,12 @@
 - [A temporary object that a cascade had dropped blocked the next statement](bugs/cascaded_temporary_object_blocks_drop.md)
 - [case_takes_collation_of_condition](bugs/case_takes_collation_of_condition.md)
 - [catalog_collector_deletes_other_cluster](bugs/catalog_collector_deletes_other_cluster.md)
+- [catalog_keeps_expired_snapshots](bugs/catalog_keeps_expired_snapshots.md)
 - [catalog_lock_gets_nodes_skipped](bugs/catalog_lock_gets_nodes_skipped.md)
 - [The catalog refused a pin between two watermarks](bugs/catalog_refuses_pin_between_watermarks.md)
 - [The catalog refused the text columns of a pin of format version 1](bugs/catalog_refuses_rewritten_old_pin.md)
 - [catalog_repair_restores_revoked_privilege](bugs/catalog_repair_restores_revoked_privilege.md)
+- [catalog_reports_invalid_range_as_outage](bugs/catalog_reports_invalid_range_as_outage.md)
 - [LOCK TABLE of a system catalog bound one node](bugs/catalog_table_lock_binds_one_node.md)
 - [VACUUM FULL of a system catalog failed another node's DDL](bugs/catalog_vacuum_fails_remote_ddl.md)
 - [An event trigger's caught error skipped the checks of a type change](bugs/caught_ddl_error_skips_type_checks.md)
@@ -275,6 +304,7 @@
 - [A cutover cannot refresh a view under row security](bugs/cutover_fails_under_row_security.md)
 - [cutover_grant_fires_event_trigger](bugs/cutover_grant_fires_event_trigger.md)
 - [A cutover ignores large objects that were created after the start](bugs/cutover_ignores_new_large_objects.md)
+- [cutover_keeps_time_zone_of_start](bugs/cutover_keeps_time_zone_of_start.md)
 - [A cutover misses a write after its last marker](bugs/cutover_misses_late_source_write.md)
 - [cutover_misses_write_after_last_check](bugs/cutover_misses_write_after_last_check.md)
 - [A cutover refreshes materialized views in UTC](bugs/cutover_refreshes_views_in_utc.md)
@@ -303,6 +333,7 @@
 - [DDL on one relation deadlocked across nodes](bugs/ddl_cross_node_deadlock.md)
 - [A transaction's own DDL broke its snapshot](bugs/ddl_in_repeatable_read.md)
 - [The DDL of a node that died during its commit arrived late](bugs/ddl_of_dead_node_is_late.md)
+- [DDL on the cluster views broke `pg_dump` on nodes of the previous release](bugs/ddl_on_cluster_views_breaks_old_nodes.md)
 - [DDL outlasted `statement_timeout` while the page servers were down](bugs/ddl_outlasts_statement_timeout.md)
 - [ddl_starves_index_build_cleanup](bugs/ddl_starves_index_build_cleanup.md)
 - [A node terminated the session that ran DDL](bugs/ddl_terminates_its_own_session.md)
@@ -343,6 +374,7 @@
 - [DuckDB's settings failed in a database file](bugs/duckdb_file_database_rejects_settings.md)
 - [duckdb_top_rows_skip_tied_files](bugs/duckdb_top_rows_skip_tied_files.md)
 - [A dump had half of a transaction that ran DDL](bugs/dump_misses_new_partition.md)
+- [Every dump had a REVOKE on an internal function](bugs/dump_revokes_internal_function.md)
 - [dump_runs_index_function_as_superuser](bugs/dump_runs_index_function_as_superuser.md)
 - [DISTINCT above a join returned each group many times](bugs/duplicate_groups_after_join.md)
 - [duplicate_ignores_updater](bugs/duplicate_ignores_updater.md)
@@ -397,6 +429,7 @@
 - [A fold was written to a copy of the bucket and published in the original](bugs/fold_lands_in_bucket_copy.md)
 - [A backlog with random keys exhausted the transcoder's memory](bugs/fold_of_batches_exceeds_memory.md)
 - [fold_of_wide_tables_exceeds_memory_budget](bugs/fold_of_wide_tables_exceeds_memory_budget.md)
+- [A folded GREATEST crossed sessions](bugs/folded_greatest_crosses_sessions.md)
 - [forced_drop_skips_signal_privilege](bugs/forced_drop_skips_signal_privilege.md)
 - [foreign_key_locks_ahead](bugs/foreign_key_locks_ahead.md)
 - [A foreign key was validated through an outdated index](bugs/foreign_key_reads_outdated_index.md)
@@ -416,6 +449,7 @@
 - [generic_plan_omits_errors](bugs/generic_plan_omits_errors.md)
 - [generic_plan_omits_indirect_errors](bugs/generic_plan_omits_indirect_errors.md)
 - [generic_plan_skips_stable_call](bugs/generic_plan_skips_stable_call.md)
+- [pg_stat_statements stored the literals of a cached statement](bugs/generic_plan_stores_literals.md)
 - [Grouping sets merged equivalent keys](bugs/grouping_sets_merge_equivalent_keys.md)
 - [Grouping and sort keys were dropped above a join with a grouped subquery](bugs/groups_after_join_with_aggregate.md)
 - [A hand-over failed the advisory locks of a session that had lost none](bugs/hand_over_breaks_advisory_session.md)
@@ -502,6 +536,7 @@
 - [A node's queue of advisory locks is not reordered](bugs/local_lock_queue_causes_deadlock.md)
 - [A migration does not recognize a source's localized errors](bugs/localized_source_error_stalls_migration.md)
 - [A lock holder deadlocked with the DDL of another node that waited for it](bugs/lock_holder_deadlocks_across_nodes.md)
+- [lock_holder_waits_for_paused_workers](bugs/lock_holder_waits_for_paused_workers.md)
 - [A statement that locks two tables restarted without end](bugs/lock_of_two_tables_never_ends.md)
 - [lock_only_commits_fill_log](bugs/lock_only_commits_fill_log.md)
 - [LOCK TABLE succeeded outside a transaction block](bugs/lock_outside_transaction_succeeds.md)
@@ -515,6 +550,7 @@
 - [logical_message_position_is_inexact](bugs/logical_message_position_is_inexact.md)
 - [A login trigger did not fire on another node](bugs/login_trigger_flag.md)
 - [login_trigger_lacks_client_address](bugs/login_trigger_lacks_client_address.md)
+- [A login trigger's application_name was not reported](bugs/login_trigger_name_is_not_reported.md)
 - [login_with_custom_parameter_starts_backend](bugs/login_with_custom_parameter_starts_backend.md)
 - [long_sum_exceeds_stack_depth](bugs/long_sum_exceeds_stack_depth.md)
 - [lookahead_misses_constraint_effects](bugs/lookahead_misses_constraint_effects.md)
@@ -536,8 +572,10 @@
 - [A cutover succeeds although the target lacks changes of the source](bugs/migration-misses-changes.md)
 - [A migration passes streamed values through casts](bugs/migration_applies_values_through_casts.md)
 - [A migration changes amounts of `money`](bugs/migration_changes_money_scale.md)
+- [migration_copies_library_settings](bugs/migration_copies_library_settings.md)
 - [migration_copies_operator_time_zone](bugs/migration_copies_operator_time_zone.md)
 - [A migration gives the target LC_CTYPE C](bugs/migration_drops_character_classification.md)
+- [migration_drops_database_rules](bugs/migration_drops_database_rules.md)
 - [migration_drops_xml_declaration](bugs/migration_drops_xml_declaration.md)
 - [A migration computes index keys and generated columns in UTC](bugs/migration_evaluates_expressions_in_utc.md)
 - [A migration fails after a rotation of `cluster_secret`](bugs/migration_fails_after_secret_rotation.md)
@@ -609,6 +647,7 @@
 - [An offloaded SELECT DISTINCT returned duplicates](bugs/offloaded_distinct_returns_duplicates.md)
 - [An offloaded EXISTS dropped an aggregate of the outer query](bugs/offloaded_exists_drops_outer_aggregate.md)
 - [An offloaded EXISTS was quadratic](bugs/offloaded_exists_is_quadratic.md)
+- [offloaded_float_sum_differs_from_itself](bugs/offloaded_float_sum_differs_from_itself.md)
 - [An offloaded CREATE TABLE AS failed if its local plan was parallel](bugs/offloaded_parallel_create_table_as_fails.md)
 - [Offloaded range joins took quadratic time](bugs/offloaded_range_join_is_quadratic.md)
 - [An offloaded result exceeded temp_file_limit](bugs/offloaded_result_exceeds_temp_file_limit.md)
@@ -643,6 +682,7 @@
 - [The override missed a fold that reached the bucket after its check](bugs/override_misses_late_fold.md)
 - [The override skipped a log node that had already learned the new timeline](bugs/override_skips_node_on_new_timeline.md)
 - [A transaction above the free disk budget drops the resident tables](bugs/oversized_commit_evicts_resident_table.md)
+- [Other nodes reported a row wait before the waiter's own node](bugs/own_node_reports_row_wait_late.md)
 - [owner_name_spoofs_dump_header](bugs/owner_name_spoofs_dump_header.md)
 - [owner_regains_shard](bugs/owner_regains_shard.md)
 - [A parallel dump outlived its table locks](bugs/parallel_dump_survives_lost_locks.md)
@@ -666,8 +706,10 @@
 - [ALTER COLUMN TYPE drops a paused node's temporary view](bugs/paused_node_loses_temporary_view.md)
 - [ALTER ignores the temporary objects of a paused node](bugs/paused_node_skips_temporary_alter_checks.md)
 - [paused_slot_creator_blocks_index_build](bugs/paused_slot_creator_blocks_index_build.md)
+- [With TLS, commands sent the peer password to a server that requested it in clear text](bugs/peer_password_in_clear_text.md)
 - [A table lock outlasted its holder on another node](bugs/peer_session_outlives_lock_holder.md)
 - [DDL that moves rows lost pending triggers and saved ctids](bugs/pending_triggers_rekey.md)
+- [pg_cron_runs_on_every_node](bugs/pg_cron_runs_on_every_node.md)
 - [A pin omitted the last sequence allocation](bugs/pin_misses_sequence_allocation.md)
 - [pipeline_resumes_behind_hidden_setting](bugs/pipeline_resumes_behind_hidden_setting.md)
 - [pipeline_runs_after_refused_set_role](bugs/pipeline_runs_after_refused_set_role.md)
@@ -697,6 +739,7 @@
 - [purge_keeps_old_values](bugs/purge_keeps_old_values.md)
 - [`purge` kept the entries of an index that writers no longer maintain](bugs/purge_keeps_unmaintained_index.md)
 - [`waterline purge` could return before a replaced layer file was deleted](bugs/purge_returns_before_deletion.md)
+- [purge_skips_inheritance_children](bugs/purge_skips_inheritance_children.md)
 - [`purge` skipped an invalid index](bugs/purge_skips_invalid_index.md)
 - [A purge skipped layers after a clock step](bugs/purge_skips_layers_after_clock_step.md)
 - [purge_skips_unresponsive_page_server](bugs/purge_skips_unresponsive_page_server.md)
@@ -770,6 +813,7 @@
 - [An orphan row committed despite its foreign key](bugs/replaced_row_skips_foreign_key.md)
 - [replacement_fails_after_commit](bugs/replacement_fails_after_commit.md)
 - [replication_login_needs_no_privilege](bugs/replication_login_needs_no_privilege.md)
+- [report_keeps_slot_in_query_server_queue](bugs/report_keeps_slot_in_query_server_queue.md)
 - [report_refuses_check_of_other_table](bugs/report_refuses_check_of_other_table.md)
 - [report_skips_unpublished_generated_column](bugs/report_skips_unpublished_generated_column.md)
 - [rerun_restarts_statement_timeout](bugs/rerun_restarts_statement_timeout.md)
@@ -782,8 +826,10 @@
 - [restart_waits_for_removed_member](bugs/restart_waits_for_removed_member.md)
 - [Restarted DDL repeated its triggers](bugs/restarted_ddl_repeats_triggers.md)
 - [A restarted node wrote past a SHARE lock](bugs/restarted_node_ignores_share_lock.md)
+- [A restore of the last watermark completed an interrupted restore of an earlier position](bugs/restore_completes_an_earlier_position.md)
 - [One restore became two logs with one cluster id](bugs/restore_forks_log.md)
 - [restore_seeds_log_of_one_member](bugs/restore_seeds_log_of_one_member.md)
+- [`restore --at-time` included later commits after a backward clock step](bugs/restore_time_after_clock_step.md)
 - [A restore retired a log node at a location where it did not run](bugs/restore_trusts_wrong_location.md)
 - [restored_build_escapes_purge](bugs/restored_build_escapes_purge.md)
 - [DDL in a restored copy was applied to a compute node of its source](bugs/restored_copy_alters_source.md)
@@ -816,6 +862,7 @@
 - [rule_fails_after_primary_key_change](bugs/rule_fails_after_primary_key_change.md)
 - [rule_misses_row_of_reused_unique_value](bugs/rule_misses_row_of_reused_unique_value.md)
 - [An index scan in a rule returned a row that failed its condition](bugs/rule_reads_stale_index_entry.md)
+- [running_store_node_hides_lost_objects](bugs/running_store_node_hides_lost_objects.md)
 - [same_address_nodes_miss_revoke](bugs/same_address_nodes_miss_revoke.md)
 - [savepoint_outlasts_statement_timeout](bugs/savepoint_outlasts_statement_timeout.md)
 - [scan_after_load_exceeds_memory_budget](bugs/scan_after_load_exceeds_memory_budget.md)
@@ -870,6 +917,7 @@
 - [stable_trigger_reads_after_wait](bugs/stable_trigger_reads_after_wait.md)
 - [stale_owner_setting_fails_load](bugs/stale_owner_setting_fails_load.md)
 - [stale_row_reservation_blocks_writers](bugs/stale_row_reservation_blocks_writers.md)
+- [stale_supervisor_ends_successors_term](bugs/stale_supervisor_ends_successors_term.md)
 - [stalled_feed_consumer_restarts_node](bugs/stalled_feed_consumer_restarts_node.md)
 - [stalled_follower_stops_replay](bugs/stalled_follower_stops_replay.md)
 - [standby_keeps_purged_rows](bugs/standby_keeps_purged_rows.md)
