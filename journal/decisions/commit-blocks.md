@@ -39,12 +39,30 @@ are inflated by other processes' use of the caches. The drivers' CPU time was re
 | With prefetching, four times the chains and an index of increments by LSN; four runs beside those | 1.7 to 2.7, median 2.1 | 0.37 to 0.68 |
 
 The follower's gain is the control section's. Prefetching and the chains took `get_changed_columns` from 3.1% of the leader's samples to 0.7%, plus 0.9% for the prefetch.
-The target of 1.3 µs on the leader, and the rate, were not confirmed on this machine.
+The target of 1.3 µs on the leader was not confirmed.
 
 **Bytes.** A follower received 64 to 69 bytes for each commit before, and 89 to 91 after. About 10 are the control section (computed). Smaller entries add 3 to 10: the same records take 56, 60 and 66 bytes
 in entries of 512, 256 and 128. The rest was not attributed. Readers do not receive the control section.
 
 **Latency.** With one client the medians were 3.3, 4.5 and 5.6 ms before, and 2.5, 7.7 and 5.1 after, which is noise. A lone commit changes threads as often as before.
+
+### On an idle machine
+
+Release builds of 5c8c3fb7 and 3cd3a5e3 alternated three times on one idle 32-core AMD EPYC virtual machine, which also ran the clients and the readers. Rates are in thousands a second, and count the time until the last reader had caught up.
+
+| `bench-log` with | Before | After |
+|---|---|---|
+| Its defaults: 4 page servers, whose feeds are not filtered; 15 s | 258 / 280 / 267 | **561 / 592 / 564** |
+| `--page-servers 6`, whose feeds are filtered; 10 s | 256 / 264 / 259 | 490 / **219** / 283 |
+| The same with `--gateways 16 --set log_threads=6`; 8 s | 236 / 251 / 245 | 280 / 409 / 408 |
+| `--page-servers 6 --rate 400000`; 8 s | 125 / 163 / 170 | 393 / 387 / 303 |
+| `--page-servers 6 --rate 40000`: p50 and p99, ms | 3.7; 6.2 to 6.5 | 3.7 to 3.8; 6.2 to 6.3 |
+| One client: p50, ms | 0.80 to 0.92 | 0.82 to 0.89 |
+| µs a commit with the defaults: leader; follower | 10.4 to 11.3; 3.1 to 3.3 | 11.2 to 11.7, of which 6.6 to 7.0 for encoding; 0.6 to 0.8 |
+
+**With filtered feeds the rate is not stable.** Filtering costs the followers 12 to 14 µs a commit together, and above about 400,000 a second their readers fell up to 2.9 s behind. The benchmark's gateways take a customer's version from
+those readers, so up to a million increments in a run then named a version that the leader no longer had, and failed. In the worst run one follower did no filtering at all. The old leader was too slow to show this.
+A real page server's lag also delays its locks, which the benchmark lacks.
 
 ## What failed
 
@@ -54,6 +72,8 @@ in entries of 512, 256 and 128. The rest was not attributed. Readers do not rece
 - **A planted fault that waits for a stale read.** Control sections without changed keys failed 1 seed of 24. The model now compares a leader's changed keys with the records directly.
 
 ## What binds next
+
+From six page servers on, the followers' filtering binds first: each entry is decoded, and encoded and compressed again for each reader. Entries that the leader divides by shard would need none of that. Then:
 
 1. The leader's total CPU time, 10 to 16 µs for each commit here. Compressing by column is 4 to 6 of it, against 0.9 to 1.3 for plain Zstandard at twice the bytes. The connections and the driver share
    `log_threads`, which is at most 3 by default.
