@@ -1,7 +1,12 @@
 # Shortening CI
 
 A run took 42 minutes on 32 cores, of which pytest took about 30 with 14 workers and about 1,860 clusters. The target is 25 minutes with warm caches,
-without weakening a test. No phase had been timed. All figures below are from a development build on a machine that others kept busy.
+without weakening a test. No phase had been timed. Apart from the result, the figures are from a development build on a machine that others kept busy.
+
+## Result
+
+On 3cd3a5e3, with warm caches and an otherwise idle 32-core machine, `.ci/run` took 24 minutes 56 seconds: 48 s for the build and the linters, and 1,446 s for pytest, with the Rust tests' 650 s beside it.
+That leaves no margin for new tests. The run used 679 core-minutes, 45% of them in the kernel, so more workers cannot gain much. In an earlier run, `test_faults.py` took a fifth of the tests' CPU time and `test_rolling_upgrade.py` 6%.
 
 ## Where the time went
 
