@@ -52,6 +52,9 @@ proptest! {
             Submit, SubmitOnce, GetReadPosition, GetLeaderPosition, GetTerm, GetLayout, GetControlState, SessionHeartbeat,
             NodeHeartbeat, Fetch, Replicate, GetLogStatus, DrainNode, ChangeMembership, AcceptDataLossRisk, RelayWaitGraph
         ]);
+        check_call::<log::LogRequest, waterline_protocol::marks::SubmitConditional>(&bytes);
+        check_call::<log::LogRequest, waterline_protocol::marks::MarkRows>(&bytes);
+        check_call::<log::LogRequest, waterline_protocol::marks::SyncMarks>(&bytes);
         check_call::<log::LogRequest, FollowChanges>(&bytes);
         check_call::<log::LogRequest, TakeSequenceValues>(&bytes);
         check_call::<log::LogRequest, GetSequenceStates>(&bytes);

@@ -6,6 +6,7 @@
 mod backup_heartbeat;
 mod health_reports;
 mod identity;
+mod marks;
 mod read_position;
 mod sequences;
 

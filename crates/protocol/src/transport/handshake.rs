@@ -192,9 +192,10 @@ impl Transport {
         self.connector.is_some()
     }
 
-    pub(super) async fn connect(&self, address: &str, service: &str) -> Result<(Box<dyn Stream>, FrameReader)> {
+    /// Also returns the connection's version.
+    pub(super) async fn connect(&self, address: &str, service: &str) -> Result<(Box<dyn Stream>, FrameReader, u32)> {
         if let Some(connect) = &self.connector {
-            return Ok((Box::new(connect(address)), FrameReader::default()));
+            return Ok((Box::new(connect(address)), FrameReader::default(), get_supported_versions().max));
         }
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
@@ -211,15 +212,17 @@ impl Transport {
         write_frame(&mut stream, &hello).await?;
         let mut reader = FrameReader::default();
         match postcard::from_bytes::<Result<u32>>(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?)? {
-            Ok(_) => *self.versions.refusal.lock() = None,
+            Ok(version) => {
+                *self.versions.refusal.lock() = None;
+                Ok((stream, reader, version))
+            }
             // Callers treat it like a wrong secret: they try the other nodes, and fail at once if all refuse.
             Err(error) if error.kind == ErrorKind::Unsupported => {
                 *self.versions.refusal.lock() = Some(format!("{address}: {error}"));
-                return Err(Error::new(ErrorKind::Unauthorized, error.message));
+                Err(Error::new(ErrorKind::Unauthorized, error.message))
             }
-            Err(error) => return Err(error),
+            Err(error) => Err(error),
         }
-        Ok((stream, reader))
     }
 
     /// Also returns the connection's version.

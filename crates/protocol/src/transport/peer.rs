@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,6 +42,8 @@ struct Connection {
     calls: Mutex<PendingCalls>,
     /// That of the transport when the connection was opened.
     history: Option<HistoryId>,
+    /// Set by the handshake.
+    version: OnceLock<u32>,
 }
 
 /// The fixed hasher makes calls fail in a reproducible order.
@@ -155,6 +157,13 @@ impl<S: Service> Peer<S> {
         &self.address
     }
 
+    /// Returns the highest version that both builds support, while a connection is established.
+    pub fn get_connection_version(&self) -> Option<u32> {
+        let current = self.connection.lock();
+        let (connection, _) = current.as_ref().filter(|(connection, _)| connection.calls.lock().failure.is_none())?;
+        connection.version.get().copied()
+    }
+
     /// Queues `request` at once, before the returned future is polled. The future has no timeout.
     pub fn call<C: Call<S>>(&self, request: &C) -> impl Future<Output = Result<C::Reply>> + Send + use<S, C> {
         let pending_call = self.start_call(request);
@@ -259,9 +268,11 @@ struct ConnectionTask {
 
 impl ConnectionTask {
     async fn run(&self, transport: &Transport, service: &str, is_paced: bool) -> Result<()> {
-        let (stream, mut reader) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.connect(&self.address, service))
-            .await
-            .map_err(|_| error!(Unavailable, "handshake timed out"))??;
+        let (stream, mut reader, version) =
+            tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.connect(&self.address, service))
+                .await
+                .map_err(|_| error!(Unavailable, "handshake timed out"))??;
+        self.connection.version.get_or_init(|| version);
         let (mut input, output) = tokio::io::split(stream);
         let read_replies = async {
             loop {
