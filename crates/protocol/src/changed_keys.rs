@@ -198,13 +198,6 @@ impl RecentChanges {
         if chain.next().is_some() { ColumnMask::ALL } else { changed_columns }
     }
 
-    /// Returns the LSN of the newest [`ChangedItem::Key`] with `key_hash` above `after`, or `after` if there is none, or
-    /// `None` if that is no longer known.
-    pub fn find_last_change(&self, key_hash: u32, after: Lsn) -> Option<Lsn> {
-        let entry = self.iter_chain(key_hash, after).find(|entry| entry.value == key_hash);
-        entry.map(|entry| entry.lsn).or((after >= self.base_lsn).then_some(after))
-    }
-
     /// `age` is 0 for the newest entry.
     fn get_entry(&self, age: u64) -> Option<&Entry> {
         self.entries.len().checked_sub(age as usize + 1).map(|index| &self.entries[index])

@@ -37,7 +37,7 @@ pub struct Generation {
     pub is_enabled: bool,
 }
 
-/// A lock on a row that exists. Modes conflict as in [`LockMode::conflicts_with`], and a probe counts as `KeyShare`.
+/// A lock on a row that exists. Modes conflict as in [`LockMode::conflicts_with`]. A probe is never stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowLock {
     pub table: TableId,
@@ -98,12 +98,13 @@ impl Marks {
 
     /// Only appends to `rows`. Rows beyond [`MAX_ROW_MARK_COUNT`] are escalated.
     pub fn add_marks(&mut self, other: &Self) {
-        let (rows, escalated_rows) =
-            other.rows.split_at(other.rows.len().min(MAX_ROW_MARK_COUNT.saturating_sub(self.rows.len())));
-        self.rows.extend_from_slice(rows);
-        for row in escalated_rows {
-            insert_unique(&mut self.escalated_tables, (row.table, row.mode));
-            self.escalated_keys.insert_hash(row.key_hash);
+        for row in other.rows.iter().filter(|row| !row.mode.is_probe()) {
+            if self.rows.len() < MAX_ROW_MARK_COUNT {
+                self.rows.push(*row);
+            } else {
+                insert_unique(&mut self.escalated_tables, (row.table, row.mode));
+                self.escalated_keys.insert_hash(row.key_hash);
+            }
         }
         other.tables.iter().for_each(|&table| insert_unique(&mut self.tables, table));
         other.escalated_tables.iter().for_each(|&table| insert_unique(&mut self.escalated_tables, table));
@@ -128,8 +129,8 @@ pub struct MarkRows {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MarkReply {
     pub generation: Generation,
-    /// If false, no mark was stored, because another transaction has marked one of the rows and lock-free commits have recently
-    /// waited for that row. The marks must be sent again after the grant. So a queue of lock holders does not starve those commits.
+    /// If false, no mark was stored, because transactions queue for one of the rows, and lock-free commits have recently
+    /// waited for it. The marks must be sent again after the grant. So a queue of lock holders does not starve those commits.
     pub is_stored: bool,
     /// At least the last lock-free commit with a conflicting lock, and the generation's start. It is committed. Commits under
     /// granted locks do not count. Neither do updates for a `KeyShare` mark, whose grant may thus have an outdated version.
@@ -163,7 +164,8 @@ pub struct MarkStatus {
 }
 
 /// What the leader checks in the step that assigns a commit's LSN, beside its `ValidationSet`. That must have a `CachedRead` of
-/// each locked row: `ColumnMask::ALL` if the version matters, and otherwise at least the row's existence.
+/// each locked row: `ColumnMask::ALL` if the version matters, and otherwise at least the row's existence. Nothing validates a
+/// range or an absent key, so a transaction that has read one must take its locks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conditions {
     /// The locks that no page server has granted, which make the commit lock-free. It waits while another transaction has a
@@ -174,13 +176,11 @@ pub struct Conditions {
     /// Granted locks without a stored mark, such as a hand-over, each with the position that its owner had applied. The commit
     /// is aborted if a lock-free commit with a conflicting lock, or the generation's start, is above that position.
     pub unmarked_locks: SmallVec<[(RowLock, Lsn); 1]>,
-    /// For reads of ranges and absent keys. The commit is aborted if the table has had any write above the position.
-    pub unwritten_tables: Vec<(TableId, Lsn)>,
 }
 
 impl Conditions {
     pub fn is_empty(&self) -> bool {
-        self.locks.is_empty() && self.unmarked_locks.is_empty() && self.unwritten_tables.is_empty()
+        self.locks.is_empty() && self.unmarked_locks.is_empty()
     }
 }
 

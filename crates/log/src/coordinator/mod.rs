@@ -90,6 +90,8 @@ pub(crate) struct Coordinator {
     pub health: HealthPolicy,
     /// Set while a fault of the leader may be why sessions are silent.
     pub is_fencing_suspended: bool,
+    /// Lock-free commits wait for the marks of these.
+    pub unreported_sessions: Vec<SessionId>,
     tick_count: u64,
     nodes: BTreeMap<NodeName, NodeRecord>,
     /// Has no key of `nodes`.
@@ -110,6 +112,7 @@ impl Coordinator {
             options,
             health: HealthPolicy::default(),
             is_fencing_suspended: false,
+            unreported_sessions: Vec::new(),
             tick_count: 0,
             nodes: BTreeMap::new(),
             first_contacts: BTreeMap::new(),

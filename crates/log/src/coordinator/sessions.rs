@@ -9,7 +9,7 @@ use waterline_types::{ControlState, NodeName, Record, SessionId};
 use super::{Coordinator, DISCOVERY_TICKS, MAX_HEARTBEAT_GAP_TICKS};
 use crate::consensus::TICK_MS;
 
-/// A session for whose row locks others wait gets this fraction of the session timeout.
+/// A session for whose row locks or report of marks others wait gets this fraction of the session timeout.
 const BLOCKING_SESSION_TIMEOUT_DIVISOR: u64 = 5;
 
 #[derive(Default)]
@@ -44,8 +44,9 @@ impl Coordinator {
         for (&session, details) in &state.sessions {
             let mut blocked_nodes =
                 self.nodes.values().filter(|record| record.heartbeat.blocking_sessions.contains(&session)).peekable();
-            let is_blocking = blocked_nodes.peek().is_some();
-            let has_short_timeout = blocked_nodes.any(|record| self.has_stable_contact(record));
+            let is_unreported = self.unreported_sessions.contains(&session);
+            let is_blocking = is_unreported || blocked_nodes.peek().is_some();
+            let has_short_timeout = is_unreported || blocked_nodes.any(|record| self.has_stable_contact(record));
             let divisor = if has_short_timeout { BLOCKING_SESSION_TIMEOUT_DIVISOR } else { 1 };
             let contact = self.session_contacts.entry(session).or_insert(SessionContact {
                 start_tick: self.tick_count,

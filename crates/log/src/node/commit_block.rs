@@ -7,15 +7,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use waterline_protocol::changed_keys::{ChangedKey, RecentChanges, iter_changed_keys};
+use waterline_protocol::changed_keys::{ChangedKey, iter_changed_keys};
+use waterline_protocol::marks::{Conditions, RowLock, SubmitConditional};
 use waterline_types::increment::Increment;
 use waterline_types::key::hash_table_key;
 use waterline_types::validation_set::CachedRead;
-use waterline_types::{
-    Commit, CommitHead, CommitSummary, ControlState, Epoch, Lsn, Record, Result, ShardId, TableId, TransactionId,
-};
+use waterline_types::{Commit, CommitHead, CommitSummary, Epoch, Lsn, Record, Result, ShardId, TableId, TransactionId};
 
 use super::admission::{MeteredWrite, get_metered_write};
+use super::newest_rows::RowKey;
+use super::sequencer::Sequencer;
 
 /// Whether another copy of a submission may have reached, or may yet reach, a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,13 +46,16 @@ struct CommitRanges {
     cached_reads: ArrayRange,
     changed_keys: ArrayRange,
     increments: ArrayRange,
+    locks: ArrayRange,
+    max_wait_ms: u32,
+    unmarked_locks: ArrayRange,
 }
 
 /// An increment, and the write that it names.
 pub(super) struct IncrementSummary {
     pub increment: Increment,
-    pub table: TableId,
-    pub key_hash: u32,
+    table: TableId,
+    key_hash: u32,
     key: ArrayRange,
     row: Option<ArrayRange>,
 }
@@ -66,13 +70,18 @@ pub(super) struct CommitView<'a> {
     /// One that names no write is an error.
     pub increments: &'a [Result<IncrementSummary>],
     increment_bytes: &'a [u8],
+    /// These three are the commit's [`Conditions`].
+    pub locks: &'a [RowLock],
+    pub max_wait_ms: u32,
+    pub unmarked_locks: &'a [(RowLock, Lsn)],
 }
 
 impl CommitView<'_> {
     /// Returns the key and the row that the transaction wrote.
-    pub fn get_increment_write(&self, increment: &IncrementSummary) -> (&[u8], Option<&[u8]>) {
+    pub fn get_increment_write(&self, increment: &IncrementSummary) -> (RowKey<'_>, Option<&[u8]>) {
         let get_bytes = |range| get_slice(self.increment_bytes, range);
-        (get_bytes(&increment.key), increment.row.as_ref().map(get_bytes))
+        let key = RowKey { table: increment.table, key: get_bytes(&increment.key), hash: increment.key_hash };
+        (key, increment.row.as_ref().map(get_bytes))
     }
 }
 
@@ -88,6 +97,8 @@ pub struct CommitBlock {
     changed_keys: Vec<ChangedKey>,
     increments: Vec<Result<IncrementSummary>>,
     increment_bytes: Vec<u8>,
+    locks: Vec<RowLock>,
+    unmarked_locks: Vec<(RowLock, Lsn)>,
 }
 
 fn append_items<T>(array: &mut Vec<T>, items: impl IntoIterator<Item = T>) -> ArrayRange {
@@ -115,13 +126,17 @@ fn prefetch_array<T>(array: &[T], read_item: impl Fn(&T) -> u64) {
 impl CommitBlock {
     pub fn from_record(record: Record, attempt: Attempt) -> Self {
         let mut block = Self::default();
-        block.push_record(record, attempt);
+        block.push_record(record, &Conditions::default(), attempt);
         block
     }
 
     /// Returns the size of the record in a batch.
-    pub fn push_record(&mut self, mut record: Record, attempt: Attempt) -> usize {
-        let commit = if let Record::Commit(commit) = &mut record { Some(self.summarize_commit(commit)) } else { None };
+    pub fn push_record(&mut self, mut record: Record, conditions: &Conditions, attempt: Attempt) -> usize {
+        let commit = if let Record::Commit(commit) = &mut record {
+            Some(self.summarize_commit(commit, conditions))
+        } else {
+            None
+        };
         let byte_count = postcard::experimental::serialized_size(&(0u8, &record)).expect("a record can be encoded");
         self.summaries.push(RecordSummary { attempt, byte_count, metered: get_metered_write(&record), commit });
         self.records.push(record);
@@ -129,7 +144,7 @@ impl CommitBlock {
     }
 
     /// Removes the validation set of `commit`.
-    fn summarize_commit(&mut self, commit: &mut Commit) -> CommitRanges {
+    fn summarize_commit(&mut self, commit: &mut Commit, conditions: &Conditions) -> CommitRanges {
         let summary = commit.get_summary();
         let validation_set = commit.validation_set.as_deref();
         let reads = validation_set.and_then(|set| set.cached_reads.as_ref());
@@ -154,6 +169,9 @@ impl CommitBlock {
             cached_reads: append_slice(&mut self.cached_reads, reads.map_or(&[], |reads| &reads.rows)),
             changed_keys: append_items(&mut self.changed_keys, iter_changed_keys(&commit.writes, changed_columns)),
             increments: append_items(&mut self.increments, increments),
+            locks: append_slice(&mut self.locks, &conditions.locks),
+            max_wait_ms: conditions.max_wait_ms,
+            unmarked_locks: append_slice(&mut self.unmarked_locks, &conditions.unmarked_locks),
         };
         commit.validation_set = None;
         ranges
@@ -161,7 +179,8 @@ impl CommitBlock {
 
     /// Another core has written the block, and the look-ups of its commits are scattered. Loading all of that first lets the
     /// cache misses overlap.
-    pub(super) fn prefetch_data(&self, state: &ControlState, changes: &RecentChanges) {
+    pub(super) fn prefetch_data<S>(&self, sequencer: &Sequencer<S>) {
+        let Sequencer { state, changes, .. } = sequencer;
         prefetch_array(&self.summaries, |summary| summary.byte_count as u64);
         prefetch_array(&self.lock_epochs, |(_, epoch)| epoch.0);
         prefetch_array(&self.tables, |table| table.0.into());
@@ -170,7 +189,9 @@ impl CommitBlock {
         let reads = self.cached_reads.iter().map(|read| (read.key_hash, read.valid_lsn));
         let increments = self.increments.iter().flatten().map(|each| (each.key_hash, each.increment.valid_lsn));
         changes.prefetch_chains(reads);
+        sequencer.increments.prefetch_rows(increments.clone().map(|(hash, _)| hash));
         changes.prefetch_chains(increments);
+        sequencer.lock_free.prefetch_history(&self.locks);
         changes.prefetch_chains(self.changed_keys.iter().map(|&(hash, _)| (hash, Lsn::MAX)));
         let commits = self.summaries.iter().filter_map(|summary| summary.commit.as_ref());
         state.prefetch_outcomes(commits.map(|commit| commit.head.transaction));
@@ -178,7 +199,7 @@ impl CommitBlock {
 
     pub(super) fn into_records(self) -> impl ExactSizeIterator<Item = RecordHandle> {
         let block = Arc::new(self);
-        (0..block.records.len()).map(move |index| RecordHandle { block: block.clone(), index })
+        (0..block.records.len()).map(move |index| RecordHandle { block: block.clone(), index, wait_end_tick: None })
     }
 }
 
@@ -186,12 +207,14 @@ impl CommitBlock {
 pub(super) struct RecordHandle {
     block: Arc<CommitBlock>,
     index: usize,
+    /// When the wait of a lock-free commit for marks times out, once it has begun.
+    pub wait_end_tick: Option<u64>,
 }
 
 impl RecordHandle {
     /// For a record that the leader itself makes.
     pub fn new(record: Record) -> Self {
-        Self { block: Arc::new(CommitBlock::from_record(record, Attempt::First)), index: 0 }
+        Self { block: Arc::new(CommitBlock::from_record(record, Attempt::First)), index: 0, wait_end_tick: None }
     }
 
     pub fn get_record(&self) -> &Record {
@@ -236,6 +259,9 @@ impl RecordHandle {
             changed_keys: get_slice(&block.changed_keys, &commit.changed_keys),
             increments: get_slice(&block.increments, &commit.increments),
             increment_bytes: &block.increment_bytes,
+            locks: get_slice(&block.locks, &commit.locks),
+            max_wait_ms: commit.max_wait_ms,
+            unmarked_locks: get_slice(&block.unmarked_locks, &commit.unmarked_locks),
         })
     }
 }
@@ -262,7 +288,13 @@ impl<S> Submissions<S> {
 
     pub fn push_record(&mut self, token: S, record: Record, attempt: Attempt) {
         self.tokens.push(token);
-        self.byte_count += self.block.push_record(record, attempt);
+        self.byte_count += self.block.push_record(record, &Conditions::default(), attempt);
+    }
+
+    pub fn push_conditional(&mut self, token: S, request: SubmitConditional) {
+        let attempt = if request.is_first_attempt { Attempt::First } else { Attempt::Repeated };
+        self.tokens.push(token);
+        self.byte_count += self.block.push_record(Record::Commit(request.commit), &request.conditions, attempt);
     }
 
     pub fn get_record_count(&self) -> usize {

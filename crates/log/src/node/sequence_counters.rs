@@ -139,7 +139,7 @@ impl<S> Sequencer<S> {
                 let value_count = (range.count - reserved_count as u32).max(extra_count);
                 let record = RecordHandle::new(Record::AllocateSequence { sequence, definition, count: value_count });
                 self.check_capacity(&record)?;
-                let lsn = self.append_record(record)?.lsn;
+                let lsn = self.append_record(record)?.response.lsn;
                 Reservation { lsn, state: self.state.sequences[&sequence], value_count, tick }
             }
         };

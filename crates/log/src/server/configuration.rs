@@ -8,10 +8,12 @@ use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext, Role};
 
 use super::Event;
 use crate::consensus::ConsensusOptions;
-use crate::node::{CoordinatorOptions, DiskBudget, NodeOptions, PageServerSite};
+use crate::node::{CoordinatorOptions, DiskBudget, LockFreeOptions, NodeOptions, PageServerSite};
 use crate::storage::StorageOptions;
 
 const MAX_CACHE_BYTES: u64 = 64 << 20;
+/// About a million rows of 100 bytes.
+const MAX_ROW_CACHE_BYTES: u64 = 128 << 20;
 /// Compression would be half of the driver's work. Below this size it takes less time than a change of thread.
 const MAX_INLINE_ENTRY_BYTES: usize = 16 << 10;
 /// Compressing this many commits by column takes 1.5 ms. Half as many take 4% more bytes each.
@@ -31,6 +33,10 @@ pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> N
         coordinator: build_coordinator_options(config),
         max_inline_entry_bytes: MAX_INLINE_ENTRY_BYTES,
         max_entry_record_count: MAX_ENTRY_RECORD_COUNT,
+        lock_free: LockFreeOptions {
+            is_enabled: config.settings.lock_free_commits,
+            row_cache_bytes: (node.memory_budget.as_u64() / 8).min(MAX_ROW_CACHE_BYTES) as usize,
+        },
     }
 }
 

@@ -6,8 +6,9 @@ use std::time::Instant;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_protocol::log::{LogRequest, SubmitResponse};
+use waterline_protocol::marks::Receipt;
 use waterline_protocol::transport::Responder;
-use waterline_types::Record;
+use waterline_types::{Record, WriteBatch};
 
 use crate::node::{Attempt, Submissions};
 
@@ -20,13 +21,20 @@ const MIN_BULK_WRITE_KIB: usize = 128;
 const MAX_BLOCK_RECORD_COUNT: usize = 128;
 const MAX_BLOCK_BYTES: usize = 64 << 10;
 
+pub(super) enum SubmitResponder {
+    Plain(Responder<SubmitResponse>),
+    Conditional(Responder<Receipt>),
+}
+
 /// With the arrival time of the submission's block.
-pub(super) type SubmitToken = (Responder<SubmitResponse>, Instant);
+pub(super) type SubmitToken = (SubmitResponder, Instant);
 
 #[allow(clippy::large_enum_variant)]
 pub(super) enum Input {
     Submissions(Submissions<SubmitToken>),
-    /// Any but a submission.
+    /// Requests that add or release marks, which are as frequent as submissions.
+    MarkRequests(Vec<LogRequest>),
+    /// Any other.
     Request(LogRequest),
 }
 
@@ -34,6 +42,7 @@ impl Input {
     pub fn get_request_count(&self) -> usize {
         match self {
             Self::Submissions(submissions) => submissions.get_record_count(),
+            Self::MarkRequests(requests) => requests.len(),
             Self::Request(_) => 1,
         }
     }
@@ -72,16 +81,17 @@ impl InputQueue {
     }
 }
 
-/// Keeps the order of one connection's requests.
+/// Keeps the order of one connection's requests, except that a block overtakes the marks that arrived with it.
 pub(super) struct Intake {
     queue: InputQueue,
     /// With its arrival time.
     open_block: Option<(Submissions<SubmitToken>, Instant)>,
+    mark_requests: Vec<LogRequest>,
 }
 
 impl Intake {
     pub fn new(queue: InputQueue) -> Self {
-        Self { queue, open_block: None }
+        Self { queue, open_block: None, mark_requests: Vec::new() }
     }
 
     /// A submission is held until [`Self::flush_block`], another request or a full block.
@@ -89,6 +99,17 @@ impl Intake {
         match request {
             LogRequest::Submit(submit, responder) => self.push_record(responder, submit.0, Attempt::Repeated),
             LogRequest::SubmitOnce(submit, responder) => self.push_record(responder, submit.0, Attempt::First),
+            LogRequest::SubmitConditional(request, responder) => {
+                self.push_submission(get_size_kib(&request.commit.writes), |submissions, arrival_time| {
+                    submissions.push_conditional((SubmitResponder::Conditional(responder), arrival_time), request);
+                });
+            }
+            LogRequest::MarkRows(..) | LogRequest::ReleaseMarks(..) => {
+                self.mark_requests.push(request);
+                if self.mark_requests.len() >= MAX_BLOCK_RECORD_COUNT {
+                    self.flush_block();
+                }
+            }
             request => {
                 self.flush_block();
                 self.queue.push_input(Input::Request(request), None);
@@ -97,17 +118,23 @@ impl Intake {
     }
 
     fn push_record(&mut self, responder: Responder<SubmitResponse>, record: Record, attempt: Attempt) {
-        let size_kib = record.get_writes().map_or(0, |writes| writes.as_bytes().len() >> 10);
+        self.push_submission(record.get_writes().map_or(0, get_size_kib), |submissions, arrival_time| {
+            submissions.push_record((SubmitResponder::Plain(responder), arrival_time), record, attempt);
+        });
+    }
+
+    fn push_submission(&mut self, size_kib: usize, push: impl FnOnce(&mut Submissions<SubmitToken>, Instant)) {
         if size_kib >= MIN_BULK_WRITE_KIB {
             self.flush_block();
-            let submissions = Submissions::from_record((responder, Instant::now()), record, attempt);
+            let mut submissions = Submissions::default();
+            push(&mut submissions, Instant::now());
             return self
                 .queue
                 .push_input(Input::Submissions(submissions), Some(size_kib.min(MAX_QUEUED_WRITE_KIB / 2)));
         }
         let (submissions, arrival_time) =
             self.open_block.get_or_insert_with(|| (Submissions::default(), Instant::now()));
-        submissions.push_record((responder, *arrival_time), record, attempt);
+        push(submissions, *arrival_time);
         if submissions.get_record_count() >= MAX_BLOCK_RECORD_COUNT || submissions.get_byte_count() >= MAX_BLOCK_BYTES {
             self.flush_block();
         }
@@ -117,5 +144,12 @@ impl Intake {
         if let Some((submissions, _)) = self.open_block.take() {
             self.queue.push_input(Input::Submissions(submissions), None);
         }
+        if !self.mark_requests.is_empty() {
+            self.queue.push_input(Input::MarkRequests(std::mem::take(&mut self.mark_requests)), None);
+        }
     }
+}
+
+fn get_size_kib(writes: &WriteBatch) -> usize {
+    writes.as_bytes().len() >> 10
 }

@@ -1,8 +1,8 @@
 //! The requests of the production client. A planted fault of the client is a change to one of these messages.
 
-use waterline_log::node::{Attempt, Submissions};
+use waterline_log::node::{Attempt, Submissions, SubmitReply};
 use waterline_protocol::log::{LogRequest, ReadQuorum};
-use waterline_types::{Lsn, Record};
+use waterline_types::{Commit, Lsn, Record};
 
 use super::{LogProcess, ReadCallback, SubmitCallback};
 use crate::PlantedFault;
@@ -14,15 +14,23 @@ const CHECKED_RECORD_COUNT: u64 = 50;
 impl LogProcess {
     /// A submission joins `submissions`, the open block of its connection.
     pub(super) fn handle_client_request(&mut self, request: LogRequest, submissions: &mut Submissions<SubmitCallback>) {
-        let (record, attempt, responder) = match request {
+        let (mut record, attempt, responder) = match request {
             LogRequest::Submit(request, responder) => (request.0, Attempt::Repeated, responder),
             LogRequest::SubmitOnce(request, responder) => (request.0, Attempt::First, responder),
+            LogRequest::SubmitConditional(mut request, responder) => {
+                self.plant_fault(&mut request.commit);
+                let callback: SubmitCallback = Box::new(|result| responder.send(result.map(SubmitReply::to_receipt)));
+                return submissions.push_conditional(callback, request);
+            }
             request => {
                 self.submit_block(submissions);
                 return self.answer_request(request);
             }
         };
-        submissions.push_record(Box::new(|result| responder.send(result)), self.plant_fault(record), attempt);
+        if let Record::Commit(commit) = &mut record {
+            self.plant_fault(commit);
+        }
+        submissions.push_record(Box::new(|result| responder.send(result.map(|reply| reply.response))), record, attempt);
     }
 
     pub(super) fn submit_block(&mut self, submissions: &mut Submissions<SubmitCallback>) {
@@ -74,6 +82,11 @@ impl LogProcess {
                 let after = if skips_changes { node.get_state().lsn } else { request.after };
                 run_at_time(world.get_now_us(), || self.subscribers.add_subscriber(node, after, responder));
             }
+            LogRequest::MarkRows(request, responder) => {
+                node.mark_rows(&request, |reply| Box::new(|result| responder.send(result.and(reply))));
+            }
+            LogRequest::ReleaseMarks(request, responder) => responder.send(node.release_marks(&request.0)),
+            LogRequest::SyncMarks(request, responder) => responder.send(node.sync_marks(&request)),
             LogRequest::GetTerm(_, responder) => responder.send(Ok(node.get_consensus().get_term_report())),
             LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
             LogRequest::HealthReport(report, responder) => {
@@ -85,20 +98,19 @@ impl LogProcess {
         }
     }
 
-    fn plant_fault(&self, mut record: Record) -> Record {
-        match (&mut record, self.host.world.planted_fault) {
-            (Record::Commit(commit), Some(PlantedFault::IgnorePredecessor)) => commit.predecessor = None,
-            (Record::Commit(commit), Some(PlantedFault::IgnoreRevocation)) => {
+    fn plant_fault(&self, commit: &mut Commit) {
+        match self.host.world.planted_fault {
+            Some(PlantedFault::IgnorePredecessor) => commit.predecessor = None,
+            Some(PlantedFault::IgnoreRevocation) => {
                 commit.validation_set.iter_mut().for_each(|validation_set| validation_set.reservations.clear());
             }
-            (Record::Commit(commit), Some(PlantedFault::SkipIncrementRebase)) => {
+            Some(PlantedFault::SkipIncrementRebase) => {
                 commit.validation_set.iter_mut().for_each(|validation_set| validation_set.increments.clear());
             }
-            (Record::Commit(commit), Some(PlantedFault::OmitCachedRead)) => {
+            Some(PlantedFault::OmitCachedRead) => {
                 commit.validation_set.iter_mut().for_each(|validation_set| validation_set.cached_reads = None);
             }
             _ => {}
         }
-        record
     }
 }

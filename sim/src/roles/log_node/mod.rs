@@ -11,12 +11,12 @@ use std::sync::Arc;
 use futures::StreamExt;
 use waterline_log::consensus::{ConsensusOptions, TICK_MS};
 use waterline_log::node::{
-    CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite, PlainEntry,
-    PlainEntryId, Submissions,
+    CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LockFreeOptions, LogNode, NodeOptions, PageServerSite,
+    PlainEntry, PlainEntryId, Submissions, SubmitReply,
 };
 use waterline_log::{Feed, Subscribers};
 use waterline_protocol::batch::{Compression, decode_batch};
-use waterline_protocol::log::{LeaderPosition, SubmitResponse};
+use waterline_protocol::log::LeaderPosition;
 use waterline_types::{ControlState, Lsn, NodeName, Result, error};
 
 use crate::clock::run_at_time;
@@ -27,7 +27,7 @@ use crate::{PlantedFault, Scenario};
 
 const MAX_FETCH_RECORD_COUNT: usize = 200;
 
-type SubmitCallback = Box<dyn FnOnce(Result<SubmitResponse>)>;
+type SubmitCallback = Box<dyn FnOnce(Result<SubmitReply>)>;
 type ReadCallback = Box<dyn FnOnce(Result<(&ControlState, LeaderPosition)>)>;
 
 #[derive(Clone)]
@@ -70,6 +70,7 @@ pub fn start_log_node(
         disk_budget: settings.disk_budget,
         max_inline_entry_bytes: 300,
         max_entry_record_count: 2,
+        lock_free: LockFreeOptions { is_enabled: false, row_cache_bytes: 64 << 10 },
         coordinator: CoordinatorOptions {
             page_servers: host.world.list_machines("pageserver").into_iter().map(to_site).collect(),
             singleton_nodes: Vec::new(),
@@ -203,7 +204,8 @@ impl LogProcess {
                 node.receive(envelope).unwrap_or_else(|cause| panic!("lost record: {cause}"))
             }
             Request::Submit(record, attempt) => {
-                let callback: SubmitCallback = Box::new(|result| responder.send(result.map(Reply::SubmitResponse)));
+                let callback: SubmitCallback =
+                    Box::new(|result| responder.send(result.map(|reply| Reply::SubmitResponse(reply.response))));
                 node.submit_block(Submissions::from_record(callback, record, attempt));
             }
             Request::GetLayout => node.request_read(Box::new(|result| {
