@@ -122,9 +122,9 @@ impl Server {
     pub fn update_locks<R>(self: &Arc<Self>, update: impl FnOnce(&mut Locks) -> R) -> R {
         let mut locks = self.locks.lock();
         let result = update(&mut locks);
-        let completions = self.finish_lock_update(&mut locks);
+        let (completions, previous_lsn) = (self.finish_lock_update(&mut locks), self.get_applied_lsn());
         drop(locks);
-        completions.into_iter().for_each(|completion| self.complete_lock(completion));
+        completions.into_iter().for_each(|completion| self.complete_lock(completion, previous_lsn));
         result
     }
 
@@ -137,18 +137,18 @@ impl Server {
 
     /// Publishes that the store holds the log through `lsn`, together with the lock releases up to there.
     pub fn publish_applied_lsn(self: &Arc<Self>, lsn: Lsn, release_locks: impl FnOnce(&mut Locks)) {
-        let completions = {
+        let (completions, previous_lsn) = {
             let mut locks = self.locks.lock();
-            self.applied_lsn.fetch_max(lsn.0, Ordering::SeqCst);
+            let previous_lsn = Lsn(self.applied_lsn.fetch_max(lsn.0, Ordering::SeqCst));
             release_locks(&mut locks);
-            self.finish_lock_update(&mut locks)
+            (self.finish_lock_update(&mut locks), previous_lsn)
         };
         let requests = self.deferred_requests.lock().take_ready_requests(lsn);
         if !completions.is_empty() || !requests.is_empty() {
             // Replay does not read rows for requests.
             let server = Arc::clone(self);
             self.request_runtime.spawn(async move {
-                completions.into_iter().for_each(|completion| server.complete_lock(completion));
+                completions.into_iter().for_each(|completion| server.complete_lock(completion, previous_lsn));
                 requests.into_iter().for_each(|request| server.execute_request(request));
             });
         }
@@ -193,8 +193,9 @@ impl Server {
                 self.spawn_disk_read(move |server| server.export_versions(&request), |page| responder.send(page));
             }
             PageRequest::Lock(request, responder) => {
-                if let Some(completion) = self.update_locks(|locks| locks.acquire_locks(request, responder)) {
-                    self.complete_lock(completion);
+                let acquire = |locks: &mut Locks| (locks.acquire_locks(request, responder), self.get_applied_lsn());
+                if let (Some(completion), previous_lsn) = self.update_locks(acquire) {
+                    self.complete_lock(completion, previous_lsn);
                 }
             }
             PageRequest::ValidateReads(request, responder) if request.snapshot_lsn == Lsn::MAX => {
@@ -266,7 +267,10 @@ impl Server {
     }
 
     /// Answers a lock request. The position is taken after the grant, so it covers the previous holders' commits.
-    fn complete_lock(self: &Arc<Self>, completion: Completion<Responder<LockReply>>) {
+    ///
+    /// A hand-over gets `previous_lsn`, the applied position before the grant. That is below the predecessor's commit, so it covers no
+    /// lock-free commit that the row lacks.
+    fn complete_lock(self: &Arc<Self>, completion: Completion<Responder<LockReply>>, previous_lsn: Lsn) {
         let Completion { token: responder, request, result } = completion;
         let grant = match result {
             Ok(grant) => grant,
@@ -280,7 +284,7 @@ impl Server {
             metrics::counter!("waterline_pageserver_contended_grants_total", "source" => source).increment(1);
         }
         if grant.predecessor.is_some() {
-            return responder.send(Ok(grant.into_reply(applied_lsn, Vec::new())));
+            return responder.send(Ok(grant.into_reply(previous_lsn, Vec::new())));
         }
         let reads = request.targets.iter().map(|target| PointRead {
             table: target.table,

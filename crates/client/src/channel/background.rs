@@ -51,13 +51,19 @@ impl Channel {
         let (client, transaction) = self.get_or_begin_transaction();
         let provisional_wait = transaction.register_provisional_request(client, &request);
         let LockRequest { request_number, checks, targets, min_lsn, .. } = request;
+        let check_count = checks.len();
         let targets: Vec<_> = checks.into_iter().map(build_check_target).chain(targets).collect();
         let id = transaction.create_lock_call(client, request_number, &targets).transaction;
         let task_client = client.clone();
         let task = client.0.runtime.spawn(async move {
             // The position shows which owners are deposed, and the schema that the others must have applied.
             task_client.fetch_read_position().await?;
-            let call = LockCall { min_lsn, provisional_wait, ..LockCall::new(&task_client, id, request_number) };
+            let call = LockCall {
+                min_lsn,
+                provisional_wait,
+                checks: (0, check_count),
+                ..LockCall::new(&task_client, id, request_number)
+            };
             call.lock_targets(&targets, WaitPolicy::NoWait).await
         });
         transaction.background.locks = Some((request_number, AbortOnDropHandle::new(task)));

@@ -19,6 +19,7 @@ pub(super) type ContendedKeys = Vec<(TableId, Bytes, FlushPolicy)>;
 impl OpenTransaction {
     pub(super) fn record_contention(&mut self, client: &Client, targets: &[LockTarget], reply: &Grant) {
         self.predecessor = self.predecessor.or(reply.predecessor);
+        self.lock_free.conditions.unmarked_locks.extend(reply.unmarked_lock);
         let [target] = targets else { return };
         let flush_policy = match reply.contention {
             Contention::None => return,

@@ -69,6 +69,7 @@ impl Channel {
         let sessions = self.client.fetch_control_state().await?.sessions.into_iter();
         let exempt_sessions: Vec<_> =
             sessions.filter(|(_, session)| exempt_clients.contains(&session.client_name)).map(|(id, _)| id).collect();
+        self.mark_tables(&tables).await?;
         let ranges = tables.into_iter().map(|table| (table, KeyRange::ALL)).collect();
         let reads = ReadSet { request_number, snapshot_lsn: Lsn::MAX, ranges };
         self.lock_ranges(&reads, &exempt_sessions).await?;

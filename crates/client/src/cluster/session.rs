@@ -12,7 +12,7 @@ use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_types::process_name::get_node_name;
 use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId, error};
 
-use super::{LockRegistry, Router};
+use super::{LockRegistry, MarkRegistry, Router};
 
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -29,6 +29,7 @@ pub(crate) struct Session {
     replacement_lock: tokio::sync::Mutex<()>,
     slots: Mutex<SlotPool>,
     pub lock_registry: LockRegistry,
+    pub mark_registry: MarkRegistry,
 }
 
 #[derive(Default)]
@@ -58,7 +59,12 @@ pub(crate) struct Slot {
 }
 
 impl Session {
-    pub async fn open(log: Arc<LogClient>, name: &str, lock_registry: LockRegistry) -> Result<Self> {
+    pub async fn open(
+        log: Arc<LogClient>,
+        name: &str,
+        lock_registry: LockRegistry,
+        mark_registry: MarkRegistry,
+    ) -> Result<Self> {
         let backup_heartbeat = BackupHeartbeat::spawn_thread(&log)?;
         let session = Self {
             log,
@@ -70,6 +76,7 @@ impl Session {
             replacement_lock: Default::default(),
             slots: Mutex::default(),
             lock_registry,
+            mark_registry,
         };
         session.register().await?;
         Ok(session)
@@ -77,6 +84,8 @@ impl Session {
 
     async fn register(&self) -> Result<()> {
         let response = self.log.submit(Record::OpenSession { client_name: self.name.clone() }).await?;
+        // The leader awaits no report from a new session, so its first lock must already be marked.
+        self.mark_registry.synchronize(SessionId(response.lsn.0)).await?;
         self.id.store(response.lsn.0, Ordering::Relaxed);
         Ok(())
     }
@@ -130,7 +139,9 @@ impl Session {
     }
 
     pub fn release_slot(&self, slot: Slot) {
-        self.lock_registry.end_transaction(self.get_last_transaction(&slot));
+        let id = self.get_last_transaction(&slot);
+        self.lock_registry.end_transaction(id);
+        self.mark_registry.end_transaction(id);
         let mut pool = self.slots.lock();
         pool.users[slot.index as usize] = None;
         pool.free_slots.push(slot);
