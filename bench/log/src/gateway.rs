@@ -85,9 +85,9 @@ impl Gateway {
     }
 
     async fn follow_changes(&self) {
-        let mut feed = InvalidationFeed::new(self.log.clone());
+        let mut feed = InvalidationFeed::new(self.log.clone(), 0);
         loop {
-            let (position, _) = feed.read_changes().await;
+            let ((position, _), _) = feed.read_changes().await;
             self.cache_lsn.set(self.cache_lsn.get().max(position.lsn));
         }
     }

@@ -56,6 +56,7 @@ proptest! {
         check_call::<log::LogRequest, waterline_protocol::marks::MarkRows>(&bytes);
         check_call::<log::LogRequest, waterline_protocol::marks::SyncMarks>(&bytes);
         check_call::<log::LogRequest, FollowChanges>(&bytes);
+        check_call::<log::LogRequest, waterline_protocol::key_scopes::FollowScopes>(&bytes);
         check_call::<log::LogRequest, TakeSequenceValues>(&bytes);
         check_call::<log::LogRequest, GetSequenceStates>(&bytes);
         check_call::<page::PageRequest, page::LocateVersions>(&bytes);

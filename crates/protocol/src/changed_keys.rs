@@ -19,7 +19,7 @@ const MAX_VISITED_ITEMS: usize = 4096;
 /// An entry that is further back is unlikely to be in the core's cache.
 const MAX_SKIP_DISTANCE: u32 = 1024;
 /// Tables whose ids are equal modulo this number form a group.
-const TABLE_GROUP_COUNT: usize = u64::BITS as usize;
+pub const TABLE_GROUP_COUNT: usize = u64::BITS as usize;
 
 /// For a few seconds the leader streams each committed position, with what changed since the previous one or `after`,
 /// or `None` if it no longer knows. Every reply but the first waits for the next other reply on the connection.
@@ -58,7 +58,7 @@ pub struct ChangedKeys {
     through_lsn: Lsn,
 }
 
-fn get_table_group(table: TableId) -> usize {
+pub fn get_table_group(table: TableId) -> usize {
     table.0 as usize % TABLE_GROUP_COUNT
 }
 

@@ -58,6 +58,11 @@ impl<'a> RowRef<'a> {
         };
         Some(Self { key, origin, row: varint::read_bytes(input)? })
     }
+
+    /// Iterates over all rows in the buffer of a [`RowBatch`].
+    pub(crate) fn decode_all(mut buffer: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || Self::decode(&mut buffer))
+    }
 }
 
 /// Consecutive rows of a scan, packed in one buffer, with a read position.

@@ -229,6 +229,14 @@ impl KeyRange {
         }
     }
 
+    /// Removes everything that a scan in `direction` visits after `key`.
+    pub fn truncate_after(&mut self, key: &[u8], direction: Direction) {
+        match direction {
+            Direction::Forward => self.end = get_successor(key),
+            Direction::Backward => self.start = Bytes::copy_from_slice(key),
+        }
+    }
+
     /// Returns the shard of all keys in the range, if they have the same first component.
     pub fn get_single_shard(&self) -> Option<ShardId> {
         let (first_component, _) = split_first_component(&self.start)?;

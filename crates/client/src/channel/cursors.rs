@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
+use waterline_transaction::row_cache::BatchExtent;
 use waterline_types::{Result, error};
 
 use crate::cluster::{RangeScan, SharedScan};
@@ -98,11 +99,14 @@ pub(super) async fn read_first_batch(runtime: &Handle, client: Client, spec: Sca
     let is_short = spec.options.row_count_hint.is_some_and(|row_count| row_count <= MAX_INLINE_ROW_COUNT);
     let is_narrow = (is_short || spec.range.get_single_shard().is_some()) && spec.options.shared_id.is_none();
     let first_batch = async move {
-        let source = match spec.options.shared_id {
-            Some(id) => Source::Shared(SharedScan::find(id)?, client, spec),
-            None => Source::Own(Box::new(RangeScan::open(client, spec).await?)),
-        };
-        read_batch(source).await
+        if let Some(id) = spec.options.shared_id {
+            return read_batch(Source::Shared(SharedScan::find(id)?, client, spec)).await;
+        }
+        let mut scan = Box::new(RangeScan::open(client.clone(), spec.clone()).await?);
+        let rows = scan.read_batch().await?;
+        let extent = BatchExtent { is_last: scan.is_complete(), is_reduced: scan.has_read_column_files() };
+        client.0.row_cache.iter().for_each(|cache| cache.insert_scan(&spec, &rows, extent));
+        Ok((rows, (!extent.is_last).then_some(Source::Own(scan))))
     };
     // A wide scan can decode many files, which must not delay the requests of other transactions.
     if is_narrow { first_batch.await } else { join_task(spawn_task(runtime, first_batch)).await }

@@ -60,6 +60,7 @@ pub(crate) struct RangeScan {
     /// The size of a permit for the open column files, or 0 if the range has none.
     cold_weight: u32,
     is_short: bool,
+    has_read_column_files: bool,
     has_released_buffers: bool,
     /// Whether B is the watermark by choice, so that the page servers may hold the rows too.
     prefers_column_files: bool,
@@ -126,6 +127,7 @@ impl RangeScan {
             cold_permit: None,
             cold_weight: 0,
             is_short: shards != ShardSet::ALL || row_count_hint.is_some_and(|count| count <= MAX_SHORT_SCAN_ROWS),
+            has_read_column_files: false,
             has_released_buffers: false,
             prefers_column_files: base_lsn.is_some(),
             store_error: None,
@@ -146,6 +148,11 @@ impl RangeScan {
     /// Returns whether the process's budget lets the scan hold a batch that its caller has not asked for.
     pub fn can_read_ahead(&self) -> bool {
         !self.has_released_buffers
+    }
+
+    /// Only column files apply the scan's projection and column ranges.
+    pub fn has_read_column_files(&self) -> bool {
+        self.has_read_column_files
     }
 
     fn has_cold_rows(&self) -> bool {
@@ -367,6 +374,7 @@ impl RangeScan {
                 if let Some(error) = self.store_error.take_if(|_| file_count > 0) {
                     return Err(error);
                 }
+                self.has_read_column_files = true;
                 self.cold_weight =
                     if file_count > 0 { self.client.0.scan_limits.compute_scan_weight(file_count) } else { 0 };
                 self.view_guard = Some(self.client.hold_snapshot(view.get_lsn()));

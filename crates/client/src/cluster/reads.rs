@@ -36,9 +36,11 @@ impl Client {
             Box::pin(self.fetch_rows_within_budget(table, keys, lsn)).await?
         };
         if let Some(cache) = &self.0.row_cache {
-            for (key, version) in keys.iter().zip(&versions).filter_map(|(key, version)| Some((key, version.as_ref()?)))
-            {
-                cache.insert_read(table, key, version.lsn, &version.row, lsn);
+            for (key, version) in keys.iter().zip(&versions) {
+                match version {
+                    Some(version) => cache.insert_read(table, key, version.lsn, &version.row, lsn),
+                    None => cache.insert_absent_key(table, key, lsn),
+                }
             }
         }
         Ok(versions)

@@ -38,7 +38,7 @@ impl History {
 fn every_hit_has_the_columns_at_the_requested_position() {
     let mut random = StdRng::seed_from_u64(1);
     let history = History((0..60_000).map(|_| random.random_range(0..KEY_COUNT)).collect());
-    let writer = RowCacheWriter::create(0).unwrap();
+    let writer = RowCacheWriter::create(0, None).unwrap();
     let check_read = |cache: &RowCache, random: &mut StdRng| {
         let lsn = (cache.get_position().0 + random.random_range(0..25)).saturating_sub(20);
         let key = random.random_range(0..KEY_COUNT);
@@ -67,7 +67,11 @@ fn every_hit_has_the_columns_at_the_requested_position() {
                 let hash = hash_table_key(TABLE, &history.0[lsn as usize - 1].to_be_bytes());
                 (Lsn(lsn), ChangedItem::Key(hash, get_changed_column(lsn)))
             });
-            writer.advance_to(&position, (random.random_range(0..200) > 0).then_some(changes));
+            writer.advance_to(
+                &position,
+                (random.random_range(0..200) > 0).then_some(changes),
+                (&[], &Default::default()),
+            );
             for _ in 0..20 {
                 let (key, read_lsn) =
                     (random.random_range(0..KEY_COUNT), (lsn + random.random_range(0..100)).saturating_sub(70));
@@ -83,7 +87,7 @@ fn every_hit_has_the_columns_at_the_requested_position() {
 #[test]
 fn rows_stay_cached_exactly_while_they_are_read() {
     const HOT_KEY_COUNT: u32 = 100;
-    let writer = RowCacheWriter::create(1 << 20).unwrap();
+    let writer = RowCacheWriter::create(1 << 20, None).unwrap();
     let insert_row = |key: u32| writer.insert_read(TABLE, &key.to_be_bytes(), Lsn(1), &[key as u8; 1000], Lsn(1));
     let read_row = |key: u32| Some(writer.cache.get_newest_version(TABLE, &key.to_be_bytes(), ColumnMask::ALL)?.0.row);
     (0..HOT_KEY_COUNT).for_each(insert_row);
@@ -97,7 +101,7 @@ fn rows_stay_cached_exactly_while_they_are_read() {
     assert_eq!((0..HOT_KEY_COUNT).filter_map(read_row).count(), 0);
 }
 
-struct StopOnDrop<'a>(&'a AtomicBool);
+pub(super) struct StopOnDrop<'a>(pub &'a AtomicBool);
 
 impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {

@@ -87,6 +87,13 @@ impl LogProcess {
             }
             LogRequest::ReleaseMarks(request, responder) => responder.send(node.release_marks(&request.0)),
             LogRequest::SyncMarks(request, responder) => responder.send(node.sync_marks(&request)),
+            LogRequest::FollowScopes(mut request, responder) => {
+                world.model.borrow_mut().count_event("subscriptions to scopes");
+                if world.planted_fault == Some(PlantedFault::IgnoreLostChanges) {
+                    request.after = node.get_state().lsn;
+                }
+                run_at_time(world.get_now_us(), || self.subscribers.add_scope_follower(node, request, responder));
+            }
             LogRequest::GetTerm(_, responder) => responder.send(Ok(node.get_consensus().get_term_report())),
             LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
             LogRequest::HealthReport(report, responder) => {
