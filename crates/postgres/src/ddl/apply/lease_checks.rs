@@ -60,7 +60,9 @@ pub unsafe fn is_peer_session() -> bool {
 
 /// Returns whether the current message found no lease and has yet to pass its check, or began on an outdated catalog.
 pub unsafe fn is_catalog_unconfirmed() -> bool {
-    crate::session::pool::is_pooled() && is_unchecked() || is_catalog_check_incomplete()
+    // A dedicated backend has not recorded whether the message found a lease.
+    is_unchecked() && (crate::session::pool::is_pooled() || !get_state().freshness.has_lease())
+        || is_catalog_check_incomplete()
 }
 
 /// Like `is_catalog_unconfirmed`, but false before the message's check has begun, and so for the statements that are exempt from it.
