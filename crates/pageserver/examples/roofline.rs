@@ -109,6 +109,7 @@ fn main() -> Result<()> {
     let row_count = order_count as usize * ROWS_PER_ORDER;
     let (store, _) = Store::open(StoreOptions {
         eviction_bytes: u64::MAX,
+        max_resident_bytes: 0,
         directory: directory.path().to_owned(),
         disk_budget_bytes: 64 * 1024 * MIB,
         memory_table_bytes: 128 * MIB,

@@ -46,6 +46,7 @@ impl Budget {
                 directory: node.data_directory.join("layers"),
                 disk_budget_bytes: layer_bytes,
                 eviction_bytes: (layer_bytes as f64 * get_eviction_share(config, node)) as u64,
+                max_resident_bytes: layer_bytes / 100 * u64::from(config.settings.resident_disk_percent),
                 memory_table_bytes,
                 page_cache_bytes: memory_bytes / 4,
                 index_budget_bytes: memory_bytes / 8,
@@ -69,5 +70,7 @@ impl Budget {
 fn get_eviction_share(config: &ClusterConfig, node: &NodeConfig) -> f64 {
     let server_count = config.iter_nodes(Role::Pageserver).count().max(1);
     let server_index = config.iter_nodes(Role::Pageserver).position(|server| server.name == node.name).unwrap_or(0);
-    EVICTION_SHARES.end - (EVICTION_SHARES.end - EVICTION_SHARES.start) * server_index as f64 / server_count as f64
+    // A refresh writes a second copy of the resident tables.
+    let max_share = EVICTION_SHARES.end.min(0.95 - f64::from(config.settings.resident_disk_percent) / 100.0);
+    max_share - (EVICTION_SHARES.end - EVICTION_SHARES.start) * server_index as f64 / server_count as f64
 }

@@ -17,6 +17,7 @@ mod replay;
 mod replica_copy;
 mod reply_memory;
 mod resident;
+mod resident_load;
 mod resident_transfer;
 mod row_locations;
 mod saved_manifest;

@@ -38,6 +38,8 @@ const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const CORES_PER_BACKGROUND_THREAD: usize = 4;
 /// The allocator keeps about 15 MiB for each thread that decodes column pages, which may take a sixteenth of the budget.
 const MEMORY_PER_BACKGROUND_THREAD_BYTES: u64 = 256 << 20;
+/// A thread that loads a resident table holds up to 128 MiB of pages and rows, which may take an eighth of the budget.
+const MEMORY_PER_LOAD_THREAD_BYTES: u64 = 1 << 30;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 
 fn build_runtime(thread_name: &str, thread_count: usize, prepare_thread: fn()) -> std::io::Result<Runtime> {
@@ -49,20 +51,25 @@ fn build_runtime(thread_name: &str, thread_count: usize, prepare_thread: fn()) -
 /// Runs the page server until it fails.
 ///
 /// Requests have a runtime of their own, with few threads: they cost microseconds each, which is less than waking another
-/// thread. Replay has one thread, so that no load of requests delays it. Everything else runs on the background runtime.
+/// thread. Replay has one thread, so that no load of requests delays it. Resident tables are decoded on all cores, by threads
+/// that no cold read waits for. Everything else runs on the background runtime.
 pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let max_thread_count = (context.node.memory_budget.as_u64() / MEMORY_PER_BACKGROUND_THREAD_BYTES) as usize;
     let core_count = std::thread::available_parallelism()?.get();
     let background_thread_count = (core_count / CORES_PER_BACKGROUND_THREAD).min(max_thread_count).max(2);
+    let load_thread_count =
+        (context.node.memory_budget.as_u64() / MEMORY_PER_LOAD_THREAD_BYTES).clamp(1, core_count as u64);
     let request_thread_count = context.node.choose_thread_count(context.config.settings.page_server_request_threads);
     loop {
         let background_runtime = build_runtime("background", background_thread_count, || ())?;
+        let load_runtime = build_runtime("load", load_thread_count as usize, || ())?;
         let request_runtime = build_runtime("requests", request_thread_count, raise_thread_priority)?;
         let replay_runtime = build_runtime("replay", 1, raise_thread_priority)?;
         match background_runtime.block_on(serve_node(
             context.clone(),
             request_runtime.handle(),
             replay_runtime.handle(),
+            load_runtime.handle(),
         )) {
             Err(error) if error.kind == ErrorKind::LogTruncated => {
                 tracing::warn!(%error, "restarting from the manifest");
@@ -103,7 +110,12 @@ pub struct Node {
     pub warm_shards: Mutex<ShardSet>,
 }
 
-async fn serve_node(context: NodeContext, request_runtime: &Handle, replay_runtime: &Handle) -> Result<()> {
+async fn serve_node(
+    context: NodeContext,
+    request_runtime: &Handle,
+    replay_runtime: &Handle,
+    load_runtime: &Handle,
+) -> Result<()> {
     let transport = Transport::new(&context.config)?;
     let log = {
         let _guard = request_runtime.enter();
@@ -129,7 +141,7 @@ async fn serve_node(context: NodeContext, request_runtime: &Handle, replay_runti
         started = node.start_server(request_runtime) => started?,
         Some(Ok(Err(error))) = tasks.join_next() => return Err(error),
     };
-    background::spawn_tasks(&mut tasks, &node, &server);
+    background::spawn_tasks(&mut tasks, &node, &server, load_runtime);
     tasks.spawn_on(monitor_load(Arc::clone(&node), Arc::clone(&server), replay_runtime.clone()), request_runtime);
     tasks.spawn_on(node.follow_log(server, replayer), replay_runtime);
     // No task ends unless it fails. Serving without one of them could give wrong answers, so all end with it.

@@ -5,19 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::TryStreamExt;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
-use waterline_columnar::Projection;
-use waterline_types::{
-    ControlState, Direction, ErrorKind, KeyRange, Lsn, Result, SHARD_COUNT, ShardId, ShardSet, TableDescriptor, TableId,
-};
+use waterline_columnar::View;
+use waterline_types::{ControlState, ErrorKind, Lsn, Result, SHARD_COUNT, ShardSet, TableDescriptor, TableId};
 
 use crate::node::Node;
+use crate::resident_load::ResidentLoad;
 use crate::resident_transfer::ResidentTransfer;
 use crate::server::Server;
-use crate::store::Entry;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -67,12 +65,14 @@ impl ResidentLoader {
     }
 }
 
-pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
+pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>, load_runtime: Handle) -> Result<()> {
     let mut residency = Residency {
         node: Arc::clone(&node),
         server: Arc::clone(&server),
         declared_tables: BTreeMap::new(),
         min_shard_bytes: BTreeMap::new(),
+        load_runtime,
+        interrupted_load: None,
     };
     let mut manifest_number = 0;
     let mut shards = ShardSet::EMPTY;
@@ -132,6 +132,9 @@ struct Residency {
     declared_tables: BTreeMap<TableId, String>,
     /// For each table whose load ran out of space, the bytes for each shard that it needed, and when.
     min_shard_bytes: BTreeMap<TableId, (u64, Instant)>,
+    load_runtime: Handle,
+    /// Kept until a pass over the tables ends without an error.
+    interrupted_load: Option<ResidentLoad>,
 }
 
 impl Residency {
@@ -148,14 +151,18 @@ impl Residency {
         self.min_shard_bytes.retain(|_, (_, time)| time.elapsed() < SIZE_RETRY_INTERVAL);
         self.enforce_budget();
         let mut oversized_names = Vec::new();
-        for (table, name) in self.declared_tables.clone() {
+        let files = self.server.cold.get_newest_view();
+        let mut declared_tables = Vec::from_iter(self.declared_tables.clone());
+        declared_tables.sort_by_key(|&(table, _)| files.get_table_files(table).map(|files| files.get_data_bytes()));
+        drop(files);
+        for (table, name) in declared_tables {
             if !self.make_table_local(table, shards).await? {
                 oversized_names.push(name);
             }
         }
         let describe_fault = || {
             format!(
-                "resident_tables: {} cannot be kept resident in {} bytes; increase disk_budget",
+                "resident_tables: {} cannot be kept resident in {} bytes; increase disk_budget or resident_disk_percent",
                 oversized_names.join(", "),
                 self.server.store.get_max_resident_bytes()
             )
@@ -166,6 +173,7 @@ impl Residency {
         for table in busy_tables.into_iter().chain(catalog_tables).collect::<Vec<_>>() {
             self.make_table_local(table, shards).await?;
         }
+        self.interrupted_load = None;
         Ok(())
     }
 
@@ -227,17 +235,40 @@ impl Residency {
         {
             return Ok(false);
         }
-        let transfer_result =
-            if data_bytes > MIN_TRANSFER_BYTES { self.transfer_table(table, shards, max_bytes).await } else { None };
+        let load = self.interrupted_load.take_if(|load| load.table == table);
+        let load = load.filter(|load| load.can_resume(&self.server.store));
+        let transfer_result = if load.is_none() && data_bytes > MIN_TRANSFER_BYTES {
+            self.transfer_table(table, shards, max_bytes).await
+        } else {
+            None
+        };
         let has_fit = match transfer_result {
             Some(has_fit) => has_fit,
-            None => load_table(&self.server, &files, table, shards, max_bytes).await?,
+            None => {
+                let load =
+                    load.map_or_else(|| ResidentLoad::start(&self.server.store, table, shards, files.get_lsn()), Ok)?;
+                self.finish_load(load, &files, max_bytes).await?
+            }
         };
         if !has_fit {
             self.min_shard_bytes.insert(table, (max_bytes / shard_count + 1, Instant::now()));
         }
         self.enforce_budget();
         Ok(has_fit)
+    }
+
+    /// Returns whether the copy fits in `max_bytes`.
+    async fn finish_load(&mut self, mut load: ResidentLoad, files: &View, max_bytes: u64) -> Result<bool> {
+        match load.read_rows(files, &self.load_runtime, max_bytes).await {
+            Ok(true) => block_in_place(|| load.link_copy(&self.server.store)).map(|()| true),
+            Ok(false) => Ok(false),
+            Err(error) => {
+                tracing::info!(table = %load.table, lsn = %files.get_lsn(), "the load of a resident table was interrupted");
+                // A small table that fails in the same outage must not displace a large one's progress.
+                self.interrupted_load.get_or_insert(load);
+                Err(error)
+            }
+        }
     }
 
     /// Returns whether the copy fits in `max_bytes`, or `None` if the other replicas cannot supply it.
@@ -259,33 +290,4 @@ impl Residency {
         }
         None
     }
-}
-
-/// Returns false if the copy would exceed `max_bytes`.
-async fn load_table(
-    server: &Server,
-    files: &waterline_columnar::View,
-    table: TableId,
-    shards: ShardSet,
-    max_bytes: u64,
-) -> Result<bool> {
-    let start = Instant::now();
-    let mut batches = files.scan_rows(table, KeyRange::ALL, Direction::Forward, Projection::All);
-    let mut writer = server.store.create_layer_writer()?;
-    while let Some(rows) = batches.try_next().await? {
-        block_in_place(|| {
-            let mut rows = rows.iter().filter(|row| shards.contains(ShardId::for_key(&row.key)));
-            rows.try_for_each(|row| {
-                writer.push_entry(table, Entry { key: &row.key, lsn: row.lsn, row: Some(&row.row) })
-            })
-        })?;
-        if writer.get_byte_count() > max_bytes {
-            return Ok(false);
-        }
-    }
-    if block_in_place(|| server.store.add_resident_table(table, writer, files.get_lsn(), shards))? {
-        let kind = if TableId::CATALOG_TABLES.contains(&table) { "catalog" } else { "resident" };
-        tracing::info!(%table, lsn = %files.get_lsn(), elapsed = ?start.elapsed(), "loaded a {kind} table");
-    }
-    Ok(true)
 }

@@ -1,9 +1,10 @@
 //! Completes the copy of a resident table from other replicas. Column files are sorted by key and shards are hashes, so
 //! loading any shard from them reads the whole table.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::task::block_in_place;
 use tokio::time::Instant;
 use waterline_protocol::change_batch::Change;
@@ -31,16 +32,13 @@ impl ResidentTransfer<'_> {
     /// Makes the copy cover `shards`. Fails with `LimitExceeded` if it does not fit, and with `Unavailable` if none of
     /// `peers` has every row of a missing shard.
     pub async fn complete_copy(&self, peers: &[PagePeer], shards: ShardSet) -> Result<()> {
-        let Self { server, table, max_bytes } = *self;
+        let Self { server, table, .. } = *self;
         let missing_shards = shards.subtract(&server.store.get_view().get_resident_shards(table));
-        let mut parts = Vec::new();
-        let mut free_bytes = max_bytes;
-        for (peer, shards) in self.find_sources(peers, missing_shards).await? {
-            let part = self.fetch_rows(peer, shards, free_bytes).await?;
-            free_bytes -= part.writer.get_byte_count();
-            parts.push(part);
-        }
-        metrics::counter!("waterline_pageserver_transferred_resident_bytes_total").increment(max_bytes - free_bytes);
+        let byte_count = AtomicU64::new(0);
+        let sources = self.find_sources(peers, missing_shards).await?;
+        let parts =
+            try_join_all(sources.into_iter().map(|(peer, shards)| self.fetch_rows(peer, shards, &byte_count))).await?;
+        metrics::counter!("waterline_pageserver_transferred_resident_bytes_total").increment(byte_count.into_inner());
         let lsn = server.get_evictable_lsn();
         block_in_place(|| server.store.extend_resident_table(table, parts, lsn, shards))?;
         tracing::info!(%table, %lsn, shard_count = missing_shards.len(), "loaded a resident table from other replicas");
@@ -80,15 +78,18 @@ impl ResidentTransfer<'_> {
         Ok(join_all(probes).await.into_iter().flatten().collect())
     }
 
-    async fn fetch_rows(&self, peer: &PagePeer, shards: ShardSet, max_bytes: u64) -> Result<TransferredRows> {
+    /// `total_bytes` counts the rows of all sources.
+    async fn fetch_rows(&self, peer: &PagePeer, shards: ShardSet, total_bytes: &AtomicU64) -> Result<TransferredRows> {
         let min_lsn = self.server.get_evictable_lsn();
         let mut writer = self.server.store.create_layer_writer()?;
         let mut range = KeyRange::ALL;
         loop {
             let page = self.fetch_page(peer, shards, &range).await?;
+            let previous_bytes = writer.get_byte_count();
             let push_row = |Change { key, lsn, row }| writer.push_entry(self.table, Entry { key, lsn, row });
             block_in_place(|| page.changes.iter().try_for_each(push_row))?;
-            if writer.get_byte_count() > max_bytes {
+            let added_bytes = writer.get_byte_count() - previous_bytes;
+            if total_bytes.fetch_add(added_bytes, Ordering::Relaxed) + added_bytes > self.max_bytes {
                 return Err(error!(LimitExceeded, "the copy exceeds {} bytes", self.max_bytes));
             }
             match page.changes.get_last().filter(|_| !page.is_complete) {

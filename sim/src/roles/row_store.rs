@@ -28,6 +28,7 @@ impl RowStore {
             directory: directory.to_owned(),
             disk_budget_bytes: 1 << 30,
             eviction_bytes: 64 << 10,
+            max_resident_bytes: 0,
             memory_table_bytes: 32 << 10,
             page_cache_bytes: 1 << 20,
             index_budget_bytes: 1 << 20,

@@ -152,7 +152,7 @@ impl Store {
 
     /// Returns the disk space for all resident tables.
     pub fn get_max_resident_bytes(&self) -> u64 {
-        self.disk.budget_bytes / 4
+        self.options.max_resident_bytes
     }
 
     /// Moves the resident tables that are below `min_lsn` up to `lsn`, so that they no longer need the layers below.

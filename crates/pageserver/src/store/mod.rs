@@ -70,6 +70,8 @@ pub struct StoreOptions {
     pub disk_budget_bytes: u64,
     /// The size of the linked layer files above which the oldest is evicted.
     pub eviction_bytes: u64,
+    /// The disk space for the copies of all resident tables.
+    pub max_resident_bytes: u64,
     /// The size at which the memory table is frozen and flushed.
     pub memory_table_bytes: u64,
     pub page_cache_bytes: u64,

@@ -53,6 +53,7 @@ impl Fixture {
             directory: directory.path().to_owned(),
             disk_budget_bytes,
             eviction_bytes: disk_budget_bytes / 100 * 64,
+            max_resident_bytes: disk_budget_bytes / 4,
             memory_table_bytes: 32 * 1024,
             page_cache_bytes: 1 << 20,
             index_budget_bytes,

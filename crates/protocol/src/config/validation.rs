@@ -62,6 +62,11 @@ fn check_config(config: &ClusterConfig, directory: &Path) -> Result<(), Mistake>
         "settings.target_file_size",
         format!("must be at most {MAX_TARGET_FILE_SIZE}, because an upload to S3 has at most 10,000 parts"),
     )?;
+    require(
+        (1..=45).contains(&settings.resident_disk_percent),
+        "settings.resident_disk_percent",
+        "must be from 1 to 45, because a refresh needs space for a second copy",
+    )?;
     for (index, node) in config.nodes.iter().enumerate() {
         check_node(config, node, &config.nodes[..index])
             .map_err(|(key, message)| (format!("node[{index}].{key}"), message))?;
