@@ -55,8 +55,9 @@ impl ResidentLoad {
 
     /// Returns whether the file is intact, and the layers still have every change of the rows that were written.
     pub fn can_resume(&self, store: &Store) -> bool {
-        !self.has_write_failed
-            && store.get_view().get_min_base_lsn(self.table, &self.shards).is_ok_and(|lsn| lsn <= *self.lsns.start())
+        let view = store.get_view();
+        let shards = self.shards.intersect(&view.get_served_shards());
+        !self.has_write_failed && view.get_min_base_lsn(self.table, &shards).is_ok_and(|lsn| lsn <= *self.lsns.start())
     }
 
     /// Reads the remaining rows, one range on each thread of `runtime`. Returns false if the copy would exceed `max_bytes`.
@@ -116,21 +117,11 @@ impl ResidentLoad {
         Ok(())
     }
 
-    /// Links the copy of those shards whose changes since the start of the load are in the layers.
     pub fn link_copy(self, store: &Store) -> Result<()> {
-        let Self { table, writer, lsns, .. } = self;
+        let Self { table, shards, writer, lsns, .. } = self;
         let (min_lsn, lsn) = lsns.into_inner();
-        let view = store.get_view();
-        let has_changes = |&shard: &ShardId| {
-            view.get_min_base_lsn(table, &ShardSet::from_iter([shard])).is_ok_and(|base_lsn| base_lsn <= min_lsn)
-        };
-        let shards: ShardSet = self.shards.iter().filter(has_changes).collect();
-        let missing_shards = shards.subtract(&view.get_resident_shards(table));
-        drop(view);
-        if missing_shards.is_empty() {
-            return Ok(());
-        }
         if min_lsn < lsn {
+            let missing_shards = shards.subtract(&store.get_view().get_resident_shards(table));
             let rows = TransferredRows { writer, shards: missing_shards, min_lsn };
             store.extend_resident_table(table, vec![rows], lsn, shards)?;
         } else if !store.add_resident_table(table, writer, lsn, shards)? {

@@ -219,8 +219,10 @@ impl Store {
         Ok(self.link_resident_table(table, StackedLayer::from_file(layer, shards), lsn))
     }
 
-    fn link_resident_table(&self, table: TableId, layer: StackedLayer, lsn: Lsn) -> bool {
+    /// Leaves out the shards that have moved to other servers since the copy was begun.
+    fn link_resident_table(&self, table: TableId, mut layer: StackedLayer, lsn: Lsn) -> bool {
         self.update_view(|view| {
+            layer.visibility.shards = layer.visibility.shards.intersect(&view.get_served_shards());
             let is_usable =
                 view.get_min_base_lsn(table, &layer.visibility.shards).is_ok_and(|base_lsn| base_lsn <= lsn);
             if is_usable {

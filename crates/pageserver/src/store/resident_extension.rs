@@ -28,6 +28,8 @@ impl Store {
         shards: ShardSet,
     ) -> Result<()> {
         let view = self.get_view();
+        let served_shards = view.get_served_shards();
+        let shards = shards.intersect(&served_shards);
         let copy = view.resident_tables.get(&table);
         let lsn = lsn.max(view.history_lsn).max(copy.map_or(Lsn::ZERO, |copy| copy.lsn));
         view.check_table_complete(table, lsn)?;
@@ -35,6 +37,7 @@ impl Store {
         inputs.extend(view.iter_all_layers().filter(|layer| layer.list_tables().contains(&table)).cloned());
         let mut missing_shards = shards.subtract(&view.get_resident_shards(table));
         for TransferredRows { writer, shards, min_lsn } in parts {
+            let shards = shards.intersect(&served_shards);
             let base_lsn = view.get_min_base_lsn(table, &shards)?;
             if base_lsn > min_lsn {
                 return Err(error!(BelowHorizon, "the rows were read at LSN {min_lsn}, below the horizon {base_lsn}"));

@@ -498,3 +498,13 @@ fn resident_copy_is_exact_after_a_transfer_beside_writes() {
     }
     assert!(outcome_counts.iter().all(|&count| count >= 10), "refused and accepted: {outcome_counts:?}");
 }
+
+#[test]
+fn resident_copy_is_linked_although_a_shard_has_moved_away() {
+    let fixture = Fixture::new(0, 1 << 30);
+    let moved_shards = ShardSet::from_iter(ShardId::iter_all().take(1));
+    let writer = fixture.store.create_layer_writer().unwrap();
+    fixture.store.remove_shards(&moved_shards);
+    assert!(fixture.store.add_resident_table(TABLE, writer, fixture.watermark, ShardSet::ALL).unwrap());
+    assert_eq!(fixture.store.get_view().get_resident_shards(TABLE), ShardSet::ALL.subtract(&moved_shards));
+}
