@@ -20,8 +20,9 @@ CHUNK_ROW_COUNT = 50_000
 class ColdOrders:
     """The table `orders`, compacted and evicted, with the number of refunds that each row must have."""
 
-    def __init__(self, cluster: Cluster, row_count: int, note_bytes: int) -> None:
-        """`note_bytes`, a multiple of 64, is the incompressible size of a row."""
+    def __init__(self, cluster: Cluster, row_count: int, note_bytes: int, id_step: int = 1) -> None:
+        """`note_bytes`, a multiple of 64, is the incompressible size of a row. Ids are multiples of `id_step`."""
+        self.id_step = id_step
         self.cluster = cluster
         self.refund_counts = [0] * row_count
         self.random = random.Random(1)
@@ -29,23 +30,24 @@ class ColdOrders:
         cluster.query("CREATE TABLE orders (id bigint PRIMARY KEY, refund_count int, note bytea)")
         for first_id in range(0, row_count, CHUNK_ROW_COUNT):
             ids = f"generate_series({first_id}::bigint, {min(first_id + CHUNK_ROW_COUNT, row_count) - 1})"
-            cluster.query(f"INSERT INTO orders SELECT id, 0, {note} FROM {ids} AS id")
+            cluster.query(f"INSERT INTO orders SELECT id * {id_step}, 0, {note} FROM {ids} AS id")
         cluster.query("ANALYZE orders")
         cluster.run_command("tier", "--compact", "--evict")
 
     def refund_orders(self, order_count: int) -> None:
-        ids = self.random.sample(range(len(self.refund_counts)), order_count)
+        indexes = self.random.sample(range(len(self.refund_counts)), order_count)
+        ids = [index * self.id_step for index in indexes]
         with self.cluster.connect_postgres() as connection:
             connection.execute("SET enable_seqscan = off")
             connection.execute("UPDATE orders SET refund_count = refund_count + 1 WHERE id = ANY (%s::bigint[])", [ids])
-        for order_id in ids:
-            self.refund_counts[order_id] += 1
+        for index in indexes:
+            self.refund_counts[index] += 1
 
     def check_refunds(self) -> None:
         """Folds the log, and compares the rows in each engine with the committed refunds."""
         self.cluster.tier()
         row_count = len(self.refund_counts)
-        expected_rows = [(order_id, count) for order_id, count in enumerate(self.refund_counts) if count]
+        expected_rows = [(index * self.id_step, count) for index, count in enumerate(self.refund_counts) if count]
         refunds_sql = "SELECT id, refund_count FROM orders WHERE refund_count > 0 ORDER BY id"
         for engine in ENGINES:
             assert self.cluster.query("SELECT count(*), count(DISTINCT id) FROM orders", engine) == [(row_count,) * 2]

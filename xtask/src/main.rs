@@ -54,6 +54,8 @@ enum Command {
     BenchProfile(Forwarded),
     /// Measure the change feed's lag and rate; see `cargo xtask bench-feed --help`
     BenchFeed(Forwarded),
+    /// Time the phases of the fold on a computed history; see `cargo xtask bench-fold --help`
+    BenchFold(Forwarded),
     /// Measure what clients see during one named fault; see `cargo xtask bench-failover --help`
     BenchFailover(Forwarded),
     /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
@@ -122,6 +124,10 @@ fn main() -> Result<()> {
         Command::BenchColdTier(forwarded) => {
             build_targets(shell, Profile::Release, &["--example", "cold_tier"])?;
             run_python_module(shell, Profile::Release, "bench.cold_tier", &forwarded.arguments)
+        }
+        Command::BenchFold(forwarded) => {
+            build_targets(shell, Profile::Release, &["--example", "fold_rate"])?;
+            run_python_module(shell, Profile::Release, "bench.fold", &forwarded.arguments)
         }
         Command::BenchShapes(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.shapes", &forwarded.arguments)

@@ -49,6 +49,7 @@ pub use read::{
     ReserveMemory, Row, Scan, ScanOptions, SharedDiskBudget, SortedRows, View, find_leading_column,
     set_shared_disk_budget, set_spill_limit,
 };
+pub use read::{RowLocator, VersionProbe};
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
 pub use store::ColumnStore;
 pub use table_files::TableFiles;

@@ -6,7 +6,8 @@ use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{
-    DeleteFile, FileId, FileInfo, FileReader, PositionDelete, View, get_root_uri, open_object_store, write_delete_file,
+    DeleteFile, FileId, FileInfo, FileReader, PositionDelete, RowLocator, View, get_root_uri, open_object_store,
+    write_delete_file,
 };
 use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::{Result, TableId};
@@ -18,10 +19,11 @@ pub struct TargetStore {
     /// Where new files go.
     pub store: Arc<dyn ObjectStore>,
     pub manifests: Arc<ManifestReader>,
-    /// Its cache holds the key pages of recent files, so locating a recently written row needs no request.
     pub files: FileReader,
+    /// Unless it is replaced, it has the memory of `files` again, and no disk.
+    pub locator: RowLocator,
     root_uri: String,
-    /// Without them a fold searches the files for every replaced row.
+    /// Without them a fold searches the files for every replaced row that `locator` does not find.
     pub(crate) location_hints: Option<Arc<LocationHints>>,
 }
 
@@ -29,7 +31,7 @@ impl TargetStore {
     pub fn new(store: Arc<dyn ObjectStore>, root_uri: String, cache_bytes: u64) -> Self {
         let manifests = Arc::new(ManifestReader::new(store.clone()));
         let files = FileReader::for_jobs(store.clone(), cache_bytes);
-        Self { store, manifests, files, root_uri, location_hints: None }
+        Self { store, manifests, files, locator: RowLocator::new(cache_bytes), root_uri, location_hints: None }
     }
 
     pub fn open(config: &ObjectStoreConfig, cache_bytes: u64) -> Result<Self> {
@@ -39,6 +41,7 @@ impl TargetStore {
             store,
             manifests,
             files: FileReader::open_for_jobs(config, cache_bytes)?,
+            locator: RowLocator::new(cache_bytes),
             root_uri: get_root_uri(config),
             location_hints: None,
         })

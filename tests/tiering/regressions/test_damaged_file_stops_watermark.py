@@ -12,7 +12,7 @@ from harness.engines import ENGINES, attach_catalog, create_duckdb
 
 def check_tiering_after_update(cluster: Cluster, is_damaged: bool) -> None:
     cluster.query("CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE TABLE orders (id int PRIMARY KEY)")
-    cluster.query("INSERT INTO accounts SELECT generate_series(1, 1000), 0")
+    cluster.query("INSERT INTO accounts SELECT generate_series(1, 2000, 2), 0")
     cluster.tier()
     [path] = [path for path in list_current_files(cluster) if "system" not in path.parts]
     if is_damaged:
@@ -39,7 +39,8 @@ def test_every_reader_applies_the_deletes_after_a_repair(start_cluster, damage: 
     cluster: Cluster = start_cluster(computes=1)
     cluster.kill_node("compactor-0")
     cluster.query("CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE INDEX ON accounts (balance)")
-    cluster.query("INSERT INTO accounts SELECT id, id FROM generate_series(1, 100) id")
+    # Without a gap in the ids, a fold would compute the positions without reading the file.
+    cluster.query("INSERT INTO accounts SELECT id, id FROM generate_series(1, 101) id WHERE id <> 100")
     cluster.tier()
     contents = {path: path.read_bytes() for path in list_current_files(cluster) if "system" not in path.parts}
     for path, content in contents.items():
@@ -48,7 +49,7 @@ def test_every_reader_applies_the_deletes_after_a_repair(start_cluster, damage: 
             path.write_bytes(bytes(len(content)) if damage == "zeroed" else content[:100])
     for statement in (
         "UPDATE accounts SET balance = -id WHERE id IN (1, 2)",
-        "DELETE FROM accounts WHERE id IN (2, 3, 100)",
+        "DELETE FROM accounts WHERE id IN (2, 3, 101)",
         "INSERT INTO accounts VALUES (3, 3)",
         "UPDATE accounts SET balance = 50 WHERE id = 3",
     ):

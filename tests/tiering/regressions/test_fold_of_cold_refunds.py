@@ -4,6 +4,10 @@ from harness import Cluster, wait_until
 from harness.history import GET_METRIC, SMALL_TOPOLOGY, ColdOrders, sum_role_metric
 
 REFUND_COUNT = 600
+# A fold indexes a row group's keys without asking page servers if it replaces 64 of its rows.
+HINTED_REFUND_COUNT = 60
+# A fold computes the positions of consecutive ids.
+ID_STEP = 2
 
 
 def start_refunded_cluster(start_cluster, row_count: int) -> tuple[Cluster, ColdOrders]:
@@ -14,7 +18,7 @@ def start_refunded_cluster(start_cluster, row_count: int) -> tuple[Cluster, Cold
         "transcoder.memory_budget": "256MiB",
     }
     cluster = start_cluster(settings, **SMALL_TOPOLOGY)
-    orders = ColdOrders(cluster, row_count, note_bytes=256)
+    orders = ColdOrders(cluster, row_count, note_bytes=256, id_step=ID_STEP)
     cluster.restart_node("transcoder-0")
     # A new process folds its first commit at once.
     orders.refund_orders(1)
@@ -40,16 +44,18 @@ def test_fold_requests_do_not_grow_with_refunds(start_cluster) -> None:
 def test_fold_ignores_positions_in_replaced_files(start_cluster) -> None:
     settings = {"settings.fold_interval_ms": 3_600_000, "settings.max_resident_table_rows": 0}
     cluster: Cluster = start_cluster(settings, **SMALL_TOPOLOGY)
-    orders = ColdOrders(cluster, row_count=20_000, note_bytes=256)
+    orders = ColdOrders(cluster, row_count=20_000, note_bytes=256, id_step=ID_STEP)
     (old_file,) = orders.list_data_files()
     compactor_names = cluster.get_node_names("compactor")
     cluster.kill_node(*compactor_names)
+    orders.refund_orders(HINTED_REFUND_COUNT)
+    cluster.tier()
     # Deletes in over a tenth of its rows make the file due for a rewrite, which shifts the positions.
     orders.refund_orders(8000)
     cluster.tier()
     old_hinted_count = count_hinted_rows(cluster)
     assert old_hinted_count > 0
-    orders.refund_orders(REFUND_COUNT)
+    orders.refund_orders(HINTED_REFUND_COUNT)
     cluster.restart_node(*compactor_names)
     wait_until(lambda: all(file["path"] != old_file["path"] for file in orders.list_data_files()), "the rewrite")
     orders.check_refunds()

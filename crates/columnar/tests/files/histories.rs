@@ -169,7 +169,7 @@ async fn check_history(seed: u64, shape: &Shape, options: WriterOptions) {
 }
 
 /// `WATERLINE_SEED_COUNT` raises the number of seeds for a long run.
-fn get_seed_count(default_count: u64) -> u64 {
+pub fn get_seed_count(default_count: u64) -> u64 {
     std::env::var("WATERLINE_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap())
 }
 

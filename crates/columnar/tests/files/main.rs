@@ -4,6 +4,7 @@ mod database;
 mod disk_cache;
 mod faults;
 mod histories;
+mod locator;
 mod recording_store;
 mod requests;
 mod table_files;

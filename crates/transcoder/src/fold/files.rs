@@ -1,23 +1,21 @@
 //! Turns partitions into files, in two independent passes. Row files depend only on the log. Position deletes depend
 //! on the manifest, so only that pass is repeated if a compaction moves rows before the fold is published.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::try_join3;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::MAX_UNPACKED_COUNT;
 use waterline_columnar::{
-    COLUMN_WRITER_BYTES, DataFile, DataFileWriter, DeleteFile, ENCODED_ROW_COPY_COUNT, FileId, FileInfo, LocatedRows,
-    PositionDelete, RowLocation, View, WriterOptions,
+    COLUMN_WRITER_BYTES, DataFile, DataFileWriter, DeleteFile, ENCODED_ROW_COPY_COUNT, FileId, FileInfo, WriterOptions,
 };
-use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId, error};
+use waterline_types::{Replaced, Result, TableDescriptor};
 
+use super::FoldPlan;
+use super::deletes::write_deletes;
 use super::plan::{Entry, Partition, split_by_key};
-use super::{FoldPlan, LocationHints};
 use crate::TargetStore;
 
 /// These threads mostly wait for the object store. Together they hold no more than one full partition.
@@ -52,12 +50,7 @@ impl FoldPlan<'_> {
         let mut partitions = self.list_partitions();
         partitions.retain(Partition::has_replacements);
         let write_partition = async |target: &TargetStore, table: &TableDescriptor, entries: &[Entry<'_>]| {
-            let max_accepted_lsn = self.options.accept_missing_versions_through_lsn;
-            let deletes =
-                locate_replaced_rows(&view, target.location_hints.as_deref(), table.id, entries, max_accepted_lsn)
-                    .await?;
-            let position_file = target.write_deletes(table.id, &deletes.positions).await?;
-            Ok(position_file.into_iter().chain(write_key_deletes(target, table.id, deletes).await?).collect())
+            write_deletes(target, &view, table, entries, self.options.accept_missing_versions_through_lsn).await
         };
         self.write_files(partitions, target, runtime, write_partition, |file| &mut file.info)
     }
@@ -181,107 +174,4 @@ async fn write_rows(
         try_join3(new_key_writer.finish(), rewrite_writer.finish(), history_writer.finish()).await?;
     let rewrite_file = rewrite_file.map(|file| DataFile { is_rewrite: true, ..file });
     Ok([new_key_file, rewrite_file, history_file].into_iter().flatten().map(Arc::new).collect())
-}
-
-#[derive(Default)]
-struct PartitionDeletes<'a> {
-    positions: Vec<PositionDelete>,
-    /// The deletes whose rows may be in `damaged_files`.
-    lsns_by_key: BTreeMap<&'a [u8], Lsn>,
-    damaged_files: BTreeSet<FileId>,
-}
-
-impl<'a> PartitionDeletes<'a> {
-    /// Appends a delete for each of `writes` that has a location, and returns those with neither that nor a key delete.
-    fn append_positions<'b>(
-        &mut self,
-        writes: Vec<&'b Entry<'a>>,
-        locations: Vec<Option<RowLocation>>,
-    ) -> Vec<&'b Entry<'a>> {
-        let mut unmatched_writes = Vec::new();
-        for (write, location) in writes.into_iter().zip(locations) {
-            match location {
-                Some(location) => self.positions.push(PositionDelete { location, lsn: write.lsn }),
-                None if self.lsns_by_key.contains_key(write.key) => {}
-                None => unmatched_writes.push(write),
-            }
-        }
-        unmatched_writes
-    }
-}
-
-async fn write_key_deletes(
-    target: &TargetStore,
-    table: TableId,
-    deletes: PartitionDeletes<'_>,
-) -> Result<Option<Arc<DeleteFile>>> {
-    let mut writer = DataFileWriter::new_key_deletes(target.store.clone(), table, FileId::generate());
-    for (key, lsn) in deletes.lsns_by_key {
-        writer.append(key, lsn, &[]).await?;
-    }
-    let targets = deletes.damaged_files.into_iter().map(|id| (id, 0)).collect();
-    Ok(writer.finish().await?.map(|file| Arc::new(DeleteFile { info: file.info, targets, root_digest: None })))
-}
-
-/// Returns, sorted, a delete for each version in `view` that a key's first write in the fold replaces.
-async fn locate_replaced_rows<'a>(
-    view: &View,
-    hints: Option<&LocationHints>,
-    table: TableId,
-    entries: &[Entry<'a>],
-    max_accepted_lsn: Lsn,
-) -> Result<PartitionDeletes<'a>> {
-    let first_writes = split_by_key(entries).map(|writes| &writes[0]);
-    let mut writes: Vec<&Entry> = first_writes.filter(|write| write.replaced != Replaced::Nothing).collect();
-    let get_replaced_lsn = |write: &Entry| match write.replaced {
-        Replaced::Version(lsn) => Some(lsn),
-        _ => None,
-    };
-    let mut deletes = PartitionDeletes { positions: Vec::with_capacity(writes.len()), ..Default::default() };
-    if let Some(hints) = hints {
-        let locations = hints.fetch_locations(view, table, &build_probes(&writes, get_replaced_lsn)).await;
-        writes = deletes.append_positions(writes, locations);
-    }
-    writes = locate_writes(view, table, writes, get_replaced_lsn, &mut deletes).await?;
-    writes.retain(|write| get_replaced_lsn(write).is_some());
-    if let Some(write) = writes.iter().max_by_key(|write| write.lsn) {
-        let Entry { lsn, replaced, .. } = **write;
-        let count = writes.len();
-        // Either the files have lost a row or the log has lost an update. Folding on would truncate the evidence.
-        if lsn > max_accepted_lsn {
-            return Err(error!(
-                Corrupt,
-                "{count} writes to table {table} replace versions that no column file holds, the last at LSN {lsn} \
-                 ({replaced:?}); run `waterline verify`, then set settings.accept_missing_versions_through_lsn = {lsn} \
-                 and restart the transcoder"
-            ));
-        }
-        metrics::counter!("waterline_fold_unmatched_versions_total").increment(count as u64);
-        // A write replaces whichever version is live, so a wrong LSN must not leave a duplicate.
-        locate_writes(view, table, writes, |_| None, &mut deletes).await?;
-    }
-    deletes.positions.sort_unstable();
-    Ok(deletes)
-}
-
-/// Appends a delete for each of `writes` whose replaced row is found or may be in a damaged file, and returns the others.
-async fn locate_writes<'b, 'a>(
-    view: &View,
-    table: TableId,
-    writes: Vec<&'b Entry<'a>>,
-    get_replaced_lsn: impl Fn(&Entry) -> Option<Lsn>,
-    deletes: &mut PartitionDeletes<'a>,
-) -> Result<Vec<&'b Entry<'a>>> {
-    let probes = build_probes(&writes, get_replaced_lsn);
-    let LocatedRows { locations, damaged_candidates } = view.locate_readable_rows(table, &probes).await?;
-    for (index, file) in damaged_candidates {
-        deletes.lsns_by_key.insert(writes[index].key, writes[index].lsn);
-        deletes.damaged_files.insert(file);
-    }
-    Ok(deletes.append_positions(writes, locations))
-}
-
-fn build_probes(writes: &[&Entry], get_replaced_lsn: impl Fn(&Entry) -> Option<Lsn>) -> Vec<(Bytes, Option<Lsn>)> {
-    let mut keys = Bytes::from(writes.iter().flat_map(|write| write.key).copied().collect::<Vec<u8>>());
-    writes.iter().map(|write| (keys.split_to(write.key.len()), get_replaced_lsn(write))).collect()
 }

@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use waterline_columnar::{FileId, MAX_WHOLE_FILE_BYTES, RowLocation, TableFiles, View};
+use waterline_columnar::{FileId, MAX_WHOLE_FILE_BYTES, RowLocation, TableFiles, VersionProbe, View};
 use waterline_protocol::page::{LocateVersions, PageRequest, VersionLocation};
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_types::{Lsn, NodeName, ShardId, TableId};
@@ -20,9 +19,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// An unresponsive page server delays at most one fold in this interval.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(10);
 const MAX_REQUEST_VERSION_COUNT: usize = 2048;
-
-/// A key, and the LSN of the replaced version if the write names it.
-type Probe = (Bytes, Option<Lsn>);
 
 struct PageServer {
     peer: Peer<PageRequest>,
@@ -40,7 +36,12 @@ impl LocationHints {
     }
 
     /// Returns the location in `view` of each of `probes` that its shard's lock owner knows.
-    pub async fn fetch_locations(&self, view: &View, table: TableId, probes: &[Probe]) -> Vec<Option<RowLocation>> {
+    pub async fn fetch_locations(
+        &self,
+        view: &View,
+        table: TableId,
+        probes: &[VersionProbe],
+    ) -> Vec<Option<RowLocation>> {
         let mut locations = vec![None; probes.len()];
         let Some(files) = view.get_table_files(table).filter(|files| files.get_data_bytes() > MAX_WHOLE_FILE_BYTES)
         else {
@@ -81,7 +82,7 @@ impl PageServer {
     async fn locate_versions(
         &self,
         table: TableId,
-        probes: &[Probe],
+        probes: &[VersionProbe],
         versions: &[(usize, Lsn)],
     ) -> Vec<(usize, RowLocation)> {
         let mut locations = Vec::new();
@@ -106,7 +107,7 @@ impl PageServer {
 }
 
 /// Returns false if compaction has replaced the file since the row was read.
-fn is_current_location(files: &TableFiles, (key, lsn): &Probe, location: RowLocation) -> bool {
+fn is_current_location(files: &TableFiles, (key, lsn): &VersionProbe, location: RowLocation) -> bool {
     files.get_data_files().get(&location.file).is_some_and(|file| {
         location.position < file.info.row_count
             && (&file.min_key..=&file.max_key).contains(&key)

@@ -4,6 +4,7 @@
 //! table into key ranges of bounded size, which threads turn into files independently.
 
 mod accumulator;
+mod deletes;
 mod files;
 mod job_files;
 mod location_hints;

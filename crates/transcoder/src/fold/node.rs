@@ -7,6 +7,7 @@ use anyhow::Context;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use waterline_columnar::RowLocator;
 use waterline_columnar::manifest::rpc::{FoldThrough, TranscoderRequest};
 use waterline_protocol::log::{FeedFilter, RecordBatch};
 use waterline_protocol::singleton::{Assignment, SingletonClient, send_heartbeats};
@@ -28,8 +29,11 @@ const REQUEST_QUEUE_LENGTH: usize = 256;
 /// The memory that does not scale with the budget: code, thread stacks, the feed and the Parquet writers' buffers.
 const FIXED_MEMORY_BYTES: u64 = 160 << 20;
 /// The rest has this many equal shares: the records being collected, those being folded, the partitions being
-/// encoded, the cache of key pages, and slack for the allocator.
+/// encoded, the key indexes with the cache of key pages, and slack for the allocator.
 const MEMORY_SHARE_COUNT: u64 = 5;
+/// The key indexes' share of the disk budget. Staged intents take up to 70%.
+const KEY_INDEX_DISK_PERCENT: u64 = 20;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 type FoldRequest = (Lsn, Responder<Watermark>);
 /// The permit counts the KiB of the batch's rows until they are applied.
@@ -52,8 +56,7 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     let memory_share_bytes = (memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 8 * 5)) / MEMORY_SHARE_COUNT;
     let publisher = Arc::new(Publisher {
         context: context.clone(),
-        target: TargetStore::open(&context.config.object_store, memory_share_bytes)?
-            .with_location_hints(LocationHints::new(&transport)),
+        target: open_target(&context, memory_share_bytes)?.with_location_hints(LocationHints::new(&transport)),
         metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
         options: FoldOptions {
             accept_missing_versions_through_lsn: Lsn(context.config.settings.accept_missing_versions_through_lsn),
@@ -63,6 +66,7 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     });
     publisher.target.manifests.bind_to_log(log.wait_for_identity(|problem| context.set_problem(problem)).await);
     let (assignment_sender, mut assignment) = watch::channel(Assignment::default());
+    tokio::spawn(sweep_key_indexes(publisher.target.clone(), assignment.clone()));
     tokio::spawn(send_heartbeats(context, log.clone(), SingletonRole::Transcoder, assignment_sender));
     let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
     let handler_assignment = assignment.clone();
@@ -91,6 +95,27 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
         if assignment.borrow().epoch.is_none() {
             transcoder.waiting_requests.clear();
             transcoder.publisher.context.status.lock().problem = None;
+        }
+    }
+}
+
+fn open_target(context: &NodeContext, memory_bytes: u64) -> Result<TargetStore> {
+    let mut target = TargetStore::open(&context.config.object_store, memory_bytes / 2)?;
+    let disk_bytes = context.node.disk_budget.as_u64() / 100 * KEY_INDEX_DISK_PERCENT;
+    target.locator = RowLocator::open(memory_bytes / 2, context.node.data_directory.join("key-indexes"), disk_bytes)?;
+    Ok(target)
+}
+
+/// A standby sweeps too, because the indexes that it kept from its last term have the keys of rows that are later purged.
+async fn sweep_key_indexes(target: TargetStore, assignment: watch::Receiver<Assignment>) {
+    loop {
+        tokio::time::sleep(SWEEP_INTERVAL).await;
+        if assignment.borrow().epoch.is_none() && target.locator.get_disk_bytes() > 0 {
+            drop(target.manifests.load_latest().await);
+        }
+        let (locator, manifest) = (target.locator.clone(), target.manifests.get_cached_latest());
+        if manifest.number > 0 {
+            drop(tokio::task::spawn_blocking(move || locator.sweep_indexes(&manifest)).await);
         }
     }
 }

@@ -1,0 +1,32 @@
+"""The transcoder locates the replaced rows of a resident table in key indexes on its disk."""
+
+from harness import Cluster, wait_until
+from harness.history import SMALL_TOPOLOGY, ColdOrders, sum_role_metric
+
+ROW_COUNT = 20_000
+REFUND_COUNT = 300
+
+
+def count_fold_rows(cluster: Cluster) -> list[float]:
+    names = ("indexed_keys", "indexed_rows", "searched_rows")
+    return [sum_role_metric(cluster, "transcoder", f"waterline_fold_{name}_total") for name in names]
+
+
+def test_key_index_outlasts_a_restart_but_not_a_purge(start_cluster) -> None:
+    cluster: Cluster = start_cluster({"settings.fold_interval_ms": 3_600_000}, **SMALL_TOPOLOGY)
+    orders = ColdOrders(cluster, ROW_COUNT, note_bytes=64, id_step=3)
+    orders.refund_orders(REFUND_COUNT)
+    cluster.tier()
+    [index_path] = cluster.directory.glob("**/key-indexes/*")
+
+    cluster.restart_node("transcoder-0")
+    orders.refund_orders(REFUND_COUNT)
+    orders.check_refunds()
+    indexed_key_count, indexed_row_count, searched_row_count = count_fold_rows(cluster)
+    assert indexed_key_count < ROW_COUNT
+    assert indexed_row_count > 0.9 * REFUND_COUNT > 9 * searched_row_count
+
+    cluster.run_command("purge", "orders")
+    orders.refund_orders(REFUND_COUNT)
+    orders.check_refunds()
+    wait_until(lambda: not index_path.exists(), "the removal of the replaced file's index")
