@@ -43,11 +43,7 @@ pub async fn run_command(command: PinCommand) -> Result<()> {
     let control = log.call_leader(&GetControlState).await?;
     match command {
         PinCommand::Create { name, at_lsn, .. } => {
-            let is_valid_byte = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_';
-            ensure!(
-                (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_valid_byte),
-                "a pin's name has 1 to {MAX_NAME_BYTES} lowercase letters, digits and underscores; {name:?} does not"
-            );
+            check_name("pin", &name)?;
             let holder = LeaseHolder::Pin(name.clone());
             let exists_message = format!("a pin named {name:?} exists; release it first");
             ensure!(!control.leases.contains_key(&holder), exists_message);
@@ -69,13 +65,16 @@ pub async fn run_command(command: PinCommand) -> Result<()> {
         }
         PinCommand::List(_) => {
             for (holder, lease) in &control.leases {
-                if let LeaseHolder::Pin(name) = holder {
+                if let LeaseHolder::Pin(name) = holder
+                    && holder.get_branch_name().is_none()
+                {
                     println!("{name} {}", lease.lsn);
                 }
             }
         }
         PinCommand::Release { name, .. } => {
             let holder = LeaseHolder::Pin(name.clone());
+            ensure!(holder.get_branch_name().is_none(), "only `waterline branch delete` releases {name:?}");
             let lsn = get_pinned_lsn(&control, &holder).with_context(|| format!("no pin is named {name:?}"))?;
             replace_pin(&log, &holder, Some(lsn), None).await?;
         }
@@ -83,12 +82,22 @@ pub async fn run_command(command: PinCommand) -> Result<()> {
     Ok(())
 }
 
-fn get_pinned_lsn(state: &ControlState, holder: &LeaseHolder) -> Option<Lsn> {
+/// `kind` names the object in the error.
+pub fn check_name(kind: &str, name: &str) -> Result<()> {
+    let is_valid_byte = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_';
+    ensure!(
+        (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_valid_byte),
+        "a {kind}'s name has 1 to {MAX_NAME_BYTES} lowercase letters, digits and underscores; {name:?} does not"
+    );
+    Ok(())
+}
+
+pub fn get_pinned_lsn(state: &ControlState, holder: &LeaseHolder) -> Option<Lsn> {
     state.leases.get(holder).map(|lease| lease.lsn)
 }
 
 /// Changes the pin only while it is at `old_lsn`. Returns a state in which it no longer is.
-async fn replace_pin(
+pub async fn replace_pin(
     log: &LogClient,
     holder: &LeaseHolder,
     old_lsn: Option<Lsn>,

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use object_store::ObjectStore;
+use waterline_client::Client;
 use waterline_columnar::manifest::{Manifest, ManifestReader, TimePosition};
 use waterline_types::Lsn;
 use waterline_types::record::LeaseHolder;
+
+use crate::pin::get_pinned_lsn;
 
 #[derive(Args)]
 #[group(multiple = false)]
@@ -16,8 +19,9 @@ pub struct Position {
     /// Use this retained log position instead of the last watermark
     #[arg(long, value_name = "LSN")]
     at_lsn: Option<u64>,
-    /// Use the position with every commit up to this time, such as '2026-03-01 14:30:00+01'. It needs a UTC offset
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    /// Use the position with every commit up to this time, such as '2026-03-01 14:30:00+01', which needs a UTC offset, or
+    /// '10 minutes ago'
+    #[arg(long, value_name = "TIME", value_parser = parse_position_time)]
     at_time: Option<Timestamp>,
     /// Use the position of this pin
     #[arg(long, value_name = "NAME")]
@@ -27,6 +31,22 @@ pub struct Position {
 impl Position {
     pub fn is_latest(&self) -> bool {
         self.at_lsn.is_none() && self.at_time.is_none() && self.pin.is_none()
+    }
+
+    /// Returns a retained position of the running cluster, which may be above the watermark.
+    pub async fn resolve_in_cluster(&self, client: &Client) -> Result<Lsn> {
+        if let Some(time) = self.at_time {
+            let result = client.find_position_at_time(convert_to_unix_us(time)).await;
+            return result.with_context(|| format!("--at-time {time}"));
+        }
+        let control = client.fetch_control_state().await?;
+        let lsn = match &self.pin {
+            Some(name) => get_pinned_lsn(&control, &LeaseHolder::Pin(name.clone()))
+                .with_context(|| format!("no pin is named {name:?}"))?,
+            None => self.at_lsn.map_or(control.lsn, Lsn),
+        };
+        ensure!(lsn > Lsn::ZERO && lsn <= control.lsn, "LSN {lsn} is not in the log, which ends at {}", control.lsn);
+        Ok(control.check_retained(lsn).map(|()| lsn)?)
     }
 
     /// Returns the position and a manifest that covers it.
@@ -55,8 +75,20 @@ pub fn parse_time(text: &str) -> Result<Timestamp, String> {
     text.parse().map_err(format_error)
 }
 
+fn convert_to_unix_us(time: Timestamp) -> u64 {
+    time.as_microsecond().try_into().unwrap_or(0)
+}
+
+fn parse_position_time(text: &str) -> Result<Timestamp, String> {
+    if !text.trim().ends_with(" ago") {
+        return parse_time(text);
+    }
+    let time = text.trim().parse::<SignedDuration>().and_then(|offset| Timestamp::now().checked_add(offset));
+    time.map_err(|cause| format!("expected hours, minutes or seconds, as in '10 minutes ago': {cause}"))
+}
+
 async fn resolve_time(reader: &ManifestReader, latest: &Manifest, time: Timestamp) -> Result<Lsn> {
-    match reader.find_position_at_time(latest, time.as_microsecond().try_into().unwrap_or(0)).await? {
+    match reader.find_position_at_time(latest, convert_to_unix_us(time)).await? {
         TimePosition::At(lsn) => Ok(lsn),
         TimePosition::AtOrAboveWatermark => bail!(
             "--at-time {time} is not before the bucket's last commit, of {}, so the log may hold more commits up to that \

@@ -14,8 +14,9 @@ use waterline_protocol::page::{PageRequest, PurgeLayers};
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use waterline_types::key::is_generated_key;
-use waterline_types::{ControlState, ErrorKind, KeyRange, Record, TableDescriptor, TableId};
+use waterline_types::{ClusterVersion, ControlState, ErrorKind, KeyRange, Record, TableDescriptor, TableId};
 
+use crate::purge_history::{end_history, print_holders};
 use crate::target::Target;
 use crate::tier::{call_page_servers, request_fold, wait_for_catalog};
 
@@ -29,6 +30,9 @@ pub struct PurgeArguments {
     target: Target,
     /// NAME, SCHEMA.NAME or DATABASE.SCHEMA.NAME. Includes the table's partitions, inheritance children and indexes
     table: String,
+    /// Also delete the replaced files now. That ends the history of all tables, which share manifests and packs
+    #[arg(long)]
+    end_history: bool,
     /// The purge continues after the timeout
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
     timeout: u64,
@@ -148,6 +152,9 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let transport = Transport::new(&config)?;
     let log = LogClient::new(&config, &transport);
     let control = log.call_leader(&GetControlState).await?;
+    if arguments.end_history {
+        control.version.require_version(ClusterVersion::V6.0, "--end-history")?;
+    }
     let (start_time, timeout) = (Instant::now(), Duration::from_secs(arguments.timeout));
     // A failure of the next two steps is reported after the request, so that all other deleted data is purged.
     let first_listing_result = list_unlinked_descendants(&config, &control.tables, &arguments.table).await;
@@ -161,7 +168,7 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     require_no_open_build(&control, &tables)?;
     // The cluster does everything from here on. The rest of the command only hastens it and waits.
     let load_result = require_no_open_load(&control, &tables);
-    let lsn = log.submit(Record::RequestPurge(tables)).await?.lsn;
+    let lsn = log.submit(Record::RequestPurge(tables.clone())).await?.lsn;
     load_result?;
     let message = "only a running compute node can list the table's inheritance children; run the purge again";
     first_listing_result.and(listing_result).context(message)?;
@@ -187,15 +194,23 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
                 node.name
             );
         }
+        if arguments.end_history {
+            end_history(&config, &transport, watermark).await?;
+        }
         Ok(())
     };
     tokio::time::timeout(timeout.saturating_sub(start_time.elapsed()), run_purge)
         .await
         .map_err(|_| anyhow!("the purge is still running after {timeout:?}"))??;
     println!("purged_lsn {lsn}");
-    println!(
-        "The replaced files are deleted after the retention period of {} s, unless a pin or a scan keeps them.",
-        config.settings.retention_seconds
-    );
-    Ok(())
+    if arguments.end_history {
+        println!("The replaced files are deleted, and no earlier position is readable without a pin.");
+    } else {
+        println!(
+            "The replaced files are deleted after the retention period of {} s, unless a pin or a scan keeps them. Until \
+             then earlier positions show the erased rows; --end-history deletes them now.",
+            config.settings.retention_seconds
+        );
+    }
+    print_holders(&config, &log.call_leader(&GetControlState).await?, (&arguments.table, &tables), lsn).await
 }

@@ -27,8 +27,8 @@ pub mod sections {
 }
 
 pub use bucket::{
-    ServerCopier, compute_owner_index, convert_store_error, create_client_options, get_root_uri, open_object_store,
-    parse_object_key,
+    BRANCHES_PREFIX, BranchRecord, BranchState, ServerCopier, build_branch_config, compute_owner_index,
+    convert_store_error, create_client_options, get_root_uri, open_object_store, parse_object_key,
 };
 pub use decoder_panics::is_catching_decoder_panic;
 pub use file::{

@@ -92,6 +92,10 @@ impl ColumnStore {
         self.reader.get_disk_cache().inspect(|cache| cache.sweep_files(&self.manifests.get_cached_latest()));
     }
 
+    pub fn get_manifest_reader(&self) -> &ManifestReader {
+        &self.manifests
+    }
+
     pub fn get_reader(&self) -> &FileReader {
         &self.reader
     }

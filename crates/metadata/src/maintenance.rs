@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use waterline_columnar::manifest::format::list_checkpoints;
+use waterline_columnar::manifest::rpc::EndHistory;
 use waterline_columnar::manifest::{CompactionEdit, Edit, Manifest};
 use waterline_protocol::log::{COLLECTION_PROBLEM_PREFIX, GetControlState};
 use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{ErrorKind, Lsn, Record, Result, TableId};
 
 use crate::abandoned_indexes::drop_purged_indexes;
-use crate::collector::Collector;
+use crate::collector::{Collector, SweepResult};
 use crate::planner::is_purge_finished;
 use crate::service::{ActiveService, Node};
 use crate::writer::write_checkpoint;
@@ -20,6 +21,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Collections per retention period, and the bounds on their interval.
 const COLLECTIONS_PER_RETENTION: u32 = 8;
 const COLLECTION_INTERVAL_LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(900));
+/// The retention while a purge ends the history. A snapshot of this age has a lease.
+pub const ERASURE_RETENTION: Duration = Duration::from_secs(30);
 /// A checkpoint is written after one delta for each this many files, so its cost for each delta is constant.
 const FILES_PER_CHECKPOINT_DELTA: u64 = 128;
 const CHECKPOINT_INTERVAL_LIMITS: (u64, u64) = (64, 1024);
@@ -120,12 +123,34 @@ pub async fn collect_garbage(service: Arc<ActiveService>) {
     }
 }
 
+/// Serves [`EndHistory`].
+pub async fn end_history(service: &ActiveService, request: EndHistory) -> Result<Option<String>> {
+    let node = &service.node;
+    let retention = Duration::from_secs(node.context.config.settings.retention_seconds).min(ERASURE_RETENTION);
+    let sweep = run_collection(service, retention, &mut Default::default()).await?;
+    let control = node.log.call_leader(&GetControlState).await?;
+    let is_complete = |(oldest, result): &(Arc<Manifest>, SweepResult)| {
+        oldest.watermark >= request.lsn && result.min_undecided_file_id.is_none_or(|id| id > request.max_file_id)
+    };
+    let has_old_pack = |manifest: &Manifest| {
+        manifest.iter_files().any(|file| file.pack.is_some_and(|pack| pack.id <= request.max_file_id))
+    };
+    Ok(match sweep.filter(is_complete) {
+        Some((oldest, _)) => has_old_pack(&oldest).then(|| "packs are rewritten within 15 minutes".to_owned()),
+        None if control.get_min_leased_lsn(node.read_expiry_clock()) < request.lsn => {
+            Some("a transaction or a scan reads an earlier position; `waterline status` names it".to_owned())
+        }
+        None => Some("recent snapshots and running compactions may need the replaced files".to_owned()),
+    })
+}
+
 /// `finished_state` is the oldest manifest and the pinned positions of the last collection that left nothing to do.
+/// Returns the oldest manifest and the result of the sweep, if there was one.
 async fn run_collection(
     service: &ActiveService,
     retention: Duration,
     finished_state: &mut (u64, Vec<Lsn>),
-) -> Result<()> {
+) -> Result<Option<(Arc<Manifest>, SweepResult)>> {
     let node = &service.node;
     let collector = Collector::new(node.store.clone(), node.reader.clone());
     let mut control = node.log.call_leader(&GetControlState).await?;
@@ -144,7 +169,7 @@ async fn run_collection(
     let state = (oldest.number, leased_lsns.filter(|&lsn| lsn <= oldest.min_readable_lsn).collect());
     // A lease that was taken meanwhile may have held the floor back.
     if state == *finished_state || control.retention_floor <= oldest.min_readable_lsn {
-        return Ok(());
+        return Ok(None);
     }
     let result = collector.collect_below(&oldest, &state.1).await?;
     tracing::info!(oldest_manifest = oldest.number, ?result, "collected garbage");
@@ -159,7 +184,7 @@ async fn run_collection(
         _ if result.pin_damage.is_some() => {}
         _ => *finished_state = state,
     }
-    result.pin_damage.map_or(Ok(()), Err)
+    result.pin_damage.clone().map_or(Ok(Some((oldest, result))), Err)
 }
 
 /// Removes from the newest manifest the files that no position above `retention_floor` needs.

@@ -104,6 +104,8 @@ pub struct ActiveService {
     publications: mpsc::Sender<Publication>,
     /// When `waterline tier --compact` last asked. Files then get their page copies without a delay.
     last_state_request: Mutex<Option<Instant>>,
+    /// When `waterline purge --end-history` last asked.
+    last_history_request: Mutex<Option<Instant>>,
     start_time: Instant,
 }
 
@@ -130,6 +132,7 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
         scheduler: Mutex::default(),
         publications,
         last_state_request: Mutex::default(),
+        last_history_request: Mutex::default(),
         start_time: Instant::now(),
     });
     let mut tasks = tokio::task::JoinSet::new();
@@ -267,6 +270,10 @@ impl ActiveService {
                 self.scheduler.lock().finish_job(cancel.0);
                 responder.send(Ok(()));
             }
+            MetadataRequest::EndHistory(request, responder) => {
+                *self.last_history_request.lock() = Some(Instant::now());
+                responder.send(maintenance::end_history(&self, request).await);
+            }
             MetadataRequest::GetTieringState(_, responder) => {
                 let was_awaited = self.is_compaction_awaited();
                 *self.last_state_request.lock() = Some(Instant::now());
@@ -325,7 +332,10 @@ impl ActiveService {
 
     /// Returns the `min_new_file_id` for the next manifest.
     pub fn get_min_new_file_id(&self) -> FileId {
-        let retention = Duration::from_secs(self.node.context.config.settings.retention_seconds);
+        let mut retention = Duration::from_secs(self.node.context.config.settings.retention_seconds);
+        if self.last_history_request.lock().is_some_and(|time| time.elapsed() < maintenance::ERASURE_RETENTION) {
+            retention = retention.min(maintenance::ERASURE_RETENTION);
+        }
         let skew_limit = retention.clamp(CLOCK_SKEW_LIMITS.0, CLOCK_SKEW_LIMITS.1);
         let unix_us = (u128::from(get_unix_ms()) * 1000).saturating_sub(skew_limit.as_micros());
         self.use_scheduler(|scheduler, _, now| scheduler.get_min_unpublished_file_id(now)).min(FileId(unix_us << 64))

@@ -20,7 +20,7 @@ const SETCONFIG: usize = 8;
 type Parameter = (&'static str, &'static str, fn(&str) -> bool);
 
 /// The parameters that can change the result of a statement that the binder accepts.
-const PARAMETERS: [Parameter; 13] = [
+const PARAMETERS: [Parameter; 14] = [
     ("timezone", "UTC", |_| true),
     ("search_path", "\"$user\", public", |_| true),
     // The accepted input starts with the year, so the order of day and month has no effect.
@@ -35,6 +35,7 @@ const PARAMETERS: [Parameter; 13] = [
     ("array_nulls", "on", is_enabled),
     ("transform_null_equals", "off", |value| !is_enabled(value)),
     ("waterline.read_lsn", "", str::is_empty),
+    ("waterline.read_time", "", str::is_empty),
 ];
 
 fn is_c_locale(value: &str) -> bool {

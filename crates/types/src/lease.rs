@@ -17,7 +17,20 @@ pub struct LeaseChange {
     pub version: u64,
 }
 
+/// No pin that a user names has a slash.
+const BRANCH_PIN_PREFIX: &str = "branch/";
+
 impl LeaseHolder {
+    /// Returns the pin that keeps the files which the branch `name` inherits.
+    pub fn for_branch(name: &str) -> Self {
+        Self::Pin(format!("{BRANCH_PIN_PREFIX}{name}"))
+    }
+
+    pub fn get_branch_name(&self) -> Option<&str> {
+        let Self::Pin(name) = self else { return None };
+        name.strip_prefix(BRANCH_PIN_PREFIX)
+    }
+
     pub(crate) fn get_session(&self) -> Option<SessionId> {
         match self {
             Self::Session(session) | Self::PinReader(session, _) => Some(*session),

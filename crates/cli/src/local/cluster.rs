@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use tokio::time::Instant;
+use waterline_columnar::BRANCHES_PREFIX;
 use waterline_protocol::{ClusterConfig, NodeConfig};
 
 use crate::private_directory::create_private_directory;
@@ -46,6 +47,14 @@ impl LocalCluster {
         let path = self.get_config_path();
         ensure!(path.exists(), "{} has no cluster; create one with `waterline local start`", self.directory.display());
         ClusterConfig::load(&path)
+    }
+
+    /// Returns the local branches at all levels, each before its parent.
+    pub fn list_branch_clusters(&self) -> Vec<Self> {
+        let entries = self.directory.join(BRANCHES_PREFIX).read_dir().into_iter().flatten().flatten();
+        let branches = entries.map(|entry| Self { directory: entry.path() });
+        let branches = branches.filter(|branch| branch.get_config_path().exists());
+        branches.flat_map(|branch| branch.list_branch_clusters().into_iter().chain([branch])).collect()
     }
 
     pub fn find_process(&self, node_name: &str) -> Option<Process> {

@@ -14,10 +14,12 @@ use rustix::process::Signal;
 use waterline_protocol::{ClusterConfig, NodeConfig};
 
 pub use self::cluster::LocalCluster;
-use self::topology::TopologyOptions;
+pub use self::topology::TopologyOptions;
 use crate::config_file::{create_base_config, write_private_file};
 use crate::process::Process;
 use crate::status::{format_endpoints, list_endpoints};
+
+const DEFAULT_TIMEOUT_SECONDS: u64 = 300;
 
 #[derive(Subcommand)]
 pub enum LocalCommand {
@@ -37,7 +39,7 @@ pub enum LocalCommand {
         #[command(flatten)]
         topology: TopologyOptions,
     },
-    /// Stop every node. The data stays
+    /// Stop every node, those of local branches included. The data stays
     Stop(DirectoryOption),
     /// End nodes with SIGKILL, as in a crash
     Kill(NodeSelection),
@@ -75,8 +77,14 @@ pub struct WaitOptions {
     /// Return as soon as the processes are started
     #[arg(long)]
     no_wait: bool,
-    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_SECONDS)]
     timeout: u64,
+}
+
+impl Default for WaitOptions {
+    fn default() -> Self {
+        Self { no_wait: false, timeout: DEFAULT_TIMEOUT_SECONDS }
+    }
 }
 
 pub async fn run_command(command: LocalCommand) -> Result<()> {
@@ -89,6 +97,10 @@ pub async fn run_command(command: LocalCommand) -> Result<()> {
         }
         LocalCommand::Stop(directory) => {
             let cluster = LocalCluster::new(&directory.path)?;
+            // They use this cluster's object store.
+            for branch in cluster.list_branch_clusters() {
+                branch.stop_nodes(&branch.load_config()?.nodes).await?;
+            }
             cluster.stop_nodes(&cluster.load_config()?.nodes).await
         }
         LocalCommand::Kill(selection) => {
@@ -146,6 +158,10 @@ async fn configure_cluster(cluster: &LocalCluster, topology: &TopologyOptions) -
 
 async fn start_cluster(cluster: &LocalCluster, topology: &TopologyOptions, wait: &WaitOptions) -> Result<()> {
     configure_cluster(cluster, topology).await?;
+    start_configured_cluster(cluster, wait).await
+}
+
+pub async fn start_configured_cluster(cluster: &LocalCluster, wait: &WaitOptions) -> Result<()> {
     let config = cluster.load_config()?;
     let was_stopped = config.nodes.iter().all(|node| cluster.find_process(&node.name).is_none());
     let result = start_nodes(cluster, &config, &config.nodes, wait).await;

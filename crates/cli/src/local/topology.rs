@@ -17,7 +17,7 @@ fn create_count_parser(minimum: u64) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(minimum..=256)
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct TopologyOptions {
     /// The port of compute-0. The other listeners follow it, about two per node [default: 6540]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
@@ -52,6 +52,10 @@ pub struct TopologyOptions {
 }
 
 impl TopologyOptions {
+    pub fn with_default_base_port(&self, find_port: impl FnOnce() -> Result<u16>) -> Result<Self> {
+        Ok(Self { base_port: Some(self.base_port.map_or_else(find_port, Ok)?), ..self.clone() })
+    }
+
     pub fn update_config(&self, config: &mut Table) -> Result<()> {
         let mut nodes: Vec<Table> = config.remove("node").map(Value::try_into).transpose()?.unwrap_or_default();
         let old_store_endpoint = get_store_endpoint(&nodes);

@@ -3,6 +3,7 @@
 mod client;
 mod diagnosis;
 mod endpoints;
+mod snapshots;
 mod text;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ pub use self::client::{NodeReport, StatusClient};
 pub use self::endpoints::{
     CHANGED_PASSWORD_MESSAGE, Endpoints, format_endpoints, is_password_rejected, list_endpoints,
 };
+use self::snapshots::{SnapshotLease, list_snapshot_leases};
 use crate::local::LocalCluster;
 use crate::target::Target;
 
@@ -57,6 +59,8 @@ pub struct ClusterStatus {
     problems: Vec<String>,
     /// What limits the rate of a cluster that works.
     bottlenecks: Vec<String>,
+    /// The leases of transactions and scans, oldest first.
+    snapshots: Vec<SnapshotLease>,
     nodes: Vec<NodeSummary>,
 }
 
@@ -141,6 +145,7 @@ pub async fn collect_status(config: &ClusterConfig, local_cluster: Option<&Local
     let summaries = join_all(config.nodes.iter().map(|node| summarize_node(node, &client, local_cluster)));
     let (nodes, leader_reply) = tokio::join!(summaries, fetch_read_position(config, &transport));
     let (position, log_status) = leader_reply.unzip();
+    let snapshots = if position.is_some() { list_snapshot_leases(config, &transport).await } else { Vec::new() };
     let is_tiered = position.is_some_and(|position| position.commit_lsn <= position.watermark_lsn);
     let reported_lags = nodes.iter().filter_map(|node| node.status.analytics_lag_seconds);
     let served_lsn = nodes.iter().filter_map(|node| node.status.served_lsn).max();
@@ -159,6 +164,7 @@ pub async fn collect_status(config: &ClusterConfig, local_cluster: Option<&Local
             row_pages: iter_role(Role::Pageserver).map(|node| node.disk_used_bytes).sum(),
             column_files: get_leader_metric(Role::Metadata, "waterline_manifest_data_bytes").map(|bytes| bytes as u64),
         },
+        snapshots,
         problems: Vec::new(),
         bottlenecks: nodes.iter().flat_map(diagnosis::list_bottlenecks).collect(),
         nodes,

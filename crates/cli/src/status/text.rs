@@ -24,8 +24,11 @@ pub fn format_status(status: &ClusterStatus) -> String {
     });
     let findings = [&status.problems[..], &status.bottlenecks].concat();
     let summary = if findings.is_empty() { "The cluster is healthy.".into() } else { findings.join("\n") };
+    let oldest_snapshot = status.snapshots.first().map_or_else(String::new, |lease| {
+        format!("\nThe oldest snapshot is at LSN {}, held by {}", lease.lsn, lease.holder)
+    });
     format!(
-        "{summary}\n\nLast commit at LSN {}, watermark at LSN {}, analytics lag {}\n\n{}\n",
+        "{summary}\n\nLast commit at LSN {}, watermark at LSN {}, analytics lag {}{oldest_snapshot}\n\n{}\n",
         format_optional(status.commit_lsn),
         format_optional(status.watermark_lsn),
         format_optional(status.analytics_lag_seconds.map(|lag_seconds| format!("{lag_seconds:.1} s"))),

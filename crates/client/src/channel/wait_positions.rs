@@ -71,7 +71,7 @@ impl TrackerState {
                 Err(_) => self.client.wait_until_blocked(self.transaction).await,
             }
         };
-        self.guard.hold(lsn);
+        self.guard.hold_from(lsn);
         let check_number = check_index.map(|index| self.first_check_number + index as u64);
         self.positions.lock().push(WaitPosition { check_number, lsn });
         self.client.0.session.set_waits_exposed(self.transaction, true);

@@ -1,5 +1,6 @@
 //! The connection to the object store.
 
+mod branch;
 mod connector;
 mod hedging;
 mod listing;
@@ -26,6 +27,8 @@ use object_store::{
 use waterline_protocol::config::{CredentialSource, ObjectStoreConfig};
 use waterline_types::{Error, Result, error};
 
+pub use self::branch::{BRANCHES_PREFIX, BranchRecord, BranchState, build_branch_config};
+use self::branch::{BranchStore, find_parent_config};
 use self::connector::S3Connector;
 use self::routing::Router;
 pub use self::routing::{compute_owner_index, parse_object_key};
@@ -98,7 +101,15 @@ pub(crate) fn open_with_limits(config: &ObjectStoreConfig, limits: RequestLimits
         default_client: build_client(config, limits)?,
         upload_client: build_client(config, UPLOAD_LIMITS)?,
     };
-    Ok(Arc::new(PrefixStore::new(clients, parse_prefix(config)?)))
+    apply_prefix(&clients, config)
+}
+
+fn apply_prefix(clients: &S3Clients, config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>> {
+    let store = Arc::new(PrefixStore::new(clients.clone(), parse_prefix(config)?));
+    Ok(match find_parent_config(config) {
+        Some(parent) => Arc::new(BranchStore::new(store, apply_prefix(clients, &parent)?)),
+        None => store,
+    })
 }
 
 fn parse_prefix(config: &ObjectStoreConfig) -> Result<Path> {
@@ -170,7 +181,7 @@ fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<Ama
 }
 
 /// Chooses the timeout by request type, and counts requests, which is what S3 bills.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct S3Clients {
     default_client: AmazonS3,
     upload_client: AmazonS3,

@@ -7,7 +7,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::Result;
 
-use super::{convert_store_error, open_object_store, parse_prefix};
+use super::{convert_store_error, find_parent_config, open_object_store, parse_prefix};
 
 pub struct ServerCopier {
     bucket: Arc<dyn ObjectStore>,
@@ -24,7 +24,8 @@ impl ServerCopier {
         let [source_location, target_location] = [source, target].map(|config| {
             (&config.endpoint, &config.bucket, config.read_write.get_key().map(|key| &key.access_key_id))
         });
-        if source_location != target_location {
+        // Most files of a branch are under another prefix.
+        if source_location != target_location || find_parent_config(source).is_some() {
             return Ok(None);
         }
         let bucket = open_object_store(&ObjectStoreConfig { prefix: String::new(), ..target.clone() })?;

@@ -151,7 +151,8 @@ impl Manifest {
         }
         // Only a restore deletes from the files that it adds.
         let added_ids: BTreeSet<FileId> = fold.files.row_files.iter().map(|file| file.get_id()).collect();
-        for file in &fold.files.delete_files {
+        // The first fold of a branch inherits delete files, some of whose targets the parent has compacted.
+        for file in fold.files.delete_files.iter().filter(|_| self.watermark > Lsn::ZERO) {
             let files = self.tables.get(&file.info.name.table);
             let is_present =
                 |id| files.is_some_and(|files| files.get_data_files().contains_key(id)) || added_ids.contains(id);

@@ -26,6 +26,7 @@ pub const PIN_BOUNDS_PREFIX: &str = "manifest/pin-bounds";
 pub const MEMBERS_PREFIX: &str = "manifest/members";
 /// It has a directory for each restore.
 pub const RESTORES_PREFIX: &str = "manifest/restores";
+pub const BRANCH_RECORD_PATH: &str = "manifest/branch";
 
 /// Returns whether `key`, with or without the cluster's prefix, is that of an object under one of the prefixes above.
 pub fn is_manifest_key(key: &str) -> bool {
@@ -33,6 +34,7 @@ pub fn is_manifest_key(key: &str) -> bool {
     [DELTAS_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX, PIN_BOUNDS_PREFIX]
         .iter()
         .any(|prefix| directory.ends_with(prefix))
+        || key.ends_with(BRANCH_RECORD_PATH)
         || directory
             .rsplit_once('/')
             .is_some_and(|(parent, _)| parent.ends_with(RESTORES_PREFIX) || parent.ends_with(MEMBERS_PREFIX))

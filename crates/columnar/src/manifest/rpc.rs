@@ -35,6 +35,7 @@ define_service! {
         PublishCompaction -> Watermark,
         CancelCompaction -> (),
         GetTieringState -> TieringState,
+        EndHistory -> Option<String>,
     }
 }
 
@@ -111,6 +112,14 @@ pub struct TieringState {
     pub watermark: Watermark,
     /// Whether a compaction is running or waits for a compactor.
     pub has_pending_compaction: bool,
+}
+
+/// Collects garbage once, with the shortest safe retention. Returns what still keeps a position below `lsn`, or a replaced
+/// file below `max_file_id`. It needs cluster version 6.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EndHistory {
+    pub lsn: Lsn,
+    pub max_file_id: FileId,
 }
 
 define_service! {

@@ -188,7 +188,7 @@ impl Positions {
     pub async fn fetch_pins(&self) -> Result<Vec<(String, Lsn)>> {
         let state = self.log.call_leader_with_timeout(&GetControlState, LOG_TIMEOUT).await?;
         let select_pin = |(holder, lease): (LeaseHolder, Lease)| match holder {
-            LeaseHolder::Pin(name) => Some((name, lease.lsn)),
+            LeaseHolder::Pin(name) if holder.get_branch_name().is_none() => Some((name, lease.lsn)),
             _ => None,
         };
         Ok(state.leases.into_iter().filter_map(select_pin).collect())

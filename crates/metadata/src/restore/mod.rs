@@ -156,6 +156,7 @@ pub struct RestoreCopy {
     target: Arc<dyn ObjectStore>,
     file_copier: Arc<FileCopier>,
     target_root_uri: String,
+    is_branch: bool,
 }
 
 impl RestoreCopy {
@@ -172,7 +173,19 @@ impl RestoreCopy {
             target_reader: FileReader::open_for_jobs(target, CACHE_BYTES)?,
             server_copier: ServerCopier::open(source, target)?,
         });
-        Ok(Self { view, target: open_object_store(target)?, file_copier, target_root_uri: get_root_uri(target) })
+        Ok(Self {
+            view,
+            target: open_object_store(target)?,
+            file_copier,
+            target_root_uri: get_root_uri(target),
+            is_branch: false,
+        })
+    }
+
+    /// Makes the target name the source's files instead of copies. It must be a branch, whose pin keeps them.
+    #[must_use]
+    pub fn inherit_files(self) -> Self {
+        Self { is_branch: true, ..self }
     }
 
     /// Copies the files, then publishes them. A run that was interrupted can be repeated, and skips what it had copied.
@@ -190,8 +203,10 @@ impl RestoreCopy {
         let mut descriptors = manifest.get_descriptors_at(lsn);
         let whole_files = descriptors.values().flat_map(|descriptor| self.partition_files(descriptor).0);
         edit.files.row_files = whole_files.collect();
-        self.file_copier.copy_files(edit.files.iter_files().cloned().collect()).await?;
-        edit.files.iter_files_mut().for_each(|file| file.pack = None);
+        if !self.is_branch {
+            self.file_copier.copy_files(edit.files.iter_files().cloned().collect()).await?;
+            edit.files.iter_files_mut().for_each(|file| file.pack = None);
+        }
         let rewrites = futures::stream::iter(descriptors.values()).map(|descriptor| self.rewrite_files(descriptor));
         for files in rewrites.buffered(CONCURRENT_TABLE_COUNT).try_collect::<Vec<_>>().await? {
             edit.files.row_files.extend(files.row_files);
@@ -226,10 +241,14 @@ impl RestoreCopy {
         let Some(files) = self.view.get_table_files(table.id) else { return Ok(outputs) };
         let lsn = self.view.get_lsn();
         let history_files = files.get_history_files().values().filter(|_| lsn < self.view.get_manifest().watermark);
-        for file in self.partition_files(table).1.iter().chain(history_files) {
+        for file in self.partition_files(table).1.iter().chain(history_files).filter(|file| file.info.min_lsn <= lsn) {
             outputs.row_files.extend(copy_visible_rows(&self.view, &self.target, table, file).await?);
         }
-        let rewrites = futures::stream::iter(files.get_delete_files().values()).map(async |file: &Arc<DeleteFile>| {
+        // The branch's catalog and compactor replace the URIs in an inherited delete file, as in a copy of a bucket.
+        let (inherited_files, other_files): (Vec<_>, Vec<_>) =
+            files.get_delete_files().values().partition(|file| self.is_branch && file.info.max_lsn <= lsn);
+        outputs.delete_files.extend(inherited_files.into_iter().cloned());
+        let rewrites = futures::stream::iter(other_files).map(async |file: &Arc<DeleteFile>| {
             let mut deletes = self.view.read_deletes(file).await?;
             deletes.retain(|delete| delete.lsn <= lsn && files.get_data_files().contains_key(&delete.location.file));
             // A delete file names its targets by URI, so it cannot be copied as it is.

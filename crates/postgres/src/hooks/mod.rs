@@ -7,6 +7,7 @@ mod inverted_costs;
 mod libraries;
 mod offload;
 pub mod planner;
+mod read_time;
 mod replication;
 mod restricted_role;
 
@@ -50,6 +51,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     pool::install_hooks();
     session::initialize();
     replication::install_hooks();
+    read_time::define_settings();
     restricted_role::define_settings();
     expression_role::define_settings();
     generated_columns::define_settings();

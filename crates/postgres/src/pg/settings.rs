@@ -26,11 +26,15 @@ static ARE_INCREMENTS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_INPUT_LOOKAHEAD_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 pub const READ_LSN_SETTING: &CStr = c"waterline.read_lsn";
+pub const READ_TIME_SETTING: &CStr = c"waterline.read_time";
 
 static SUSPENDED_READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 /// The value under which the running query started. `None` outside its run, and while it starts another statement.
 static QUERY_READ_LSN: BackendLocal<Cell<Option<Option<Lsn>>>> = BackendLocal::new(Cell::new(None));
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
+/// The positions that `waterline.read_lsn` and `waterline.read_time` select.
+static SELECTED_LSNS: BackendLocal<Cell<(Option<Lsn>, Option<Lsn>)>> = BackendLocal::new(Cell::new((None, None)));
+/// The first of those that is set.
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 
 pub unsafe fn define_settings() {
@@ -198,7 +202,16 @@ unsafe extern "C-unwind" fn check_read_lsn(
 
 #[pg_guard]
 unsafe extern "C-unwind" fn assign_read_lsn(text: *const c_char, _extra: *mut c_void) {
-    let lsn = parse_read_lsn(text).flatten();
+    select_position(parse_read_lsn(text).flatten(), SELECTED_LSNS.get().1);
+}
+
+pub unsafe fn set_time_position(lsn: Option<Lsn>) {
+    select_position(SELECTED_LSNS.get().0, lsn);
+}
+
+unsafe fn select_position(explicit_lsn: Option<Lsn>, time_lsn: Option<Lsn>) {
+    SELECTED_LSNS.set((explicit_lsn, time_lsn));
+    let lsn = explicit_lsn.or(time_lsn);
     if READ_LSN.replace(lsn) != lsn {
         // Which indexes a plan may use depends on the position.
         pg_sys::ResetPlanCache();
@@ -235,6 +248,11 @@ impl Drop for ReadLsnScope {
 /// Unlike `get_read_lsn`, also returns a suspended value.
 pub fn get_configured_read_lsn() -> Option<Lsn> {
     READ_LSN.get()
+}
+
+/// Returns the name of the setting that `get_configured_read_lsn` follows.
+pub fn get_position_setting() -> &'static CStr {
+    if matches!(SELECTED_LSNS.get(), (None, Some(_))) { READ_TIME_SETTING } else { READ_LSN_SETTING }
 }
 
 /// Hides the current value from `get_read_lsn` until it is dropped. Unlike a SET clause, it may span transactions.

@@ -481,8 +481,9 @@ pub fn check_concurrent_insert(table: TableId, key: &Bytes) {
 #[inline]
 pub fn check_writable() {
     if let Some(lsn) = settings::get_configured_read_lsn() {
-        Report::new("25006", format!("cannot write or lock rows while waterline.read_lsn is set to {lsn}"))
-            .with_hint("Run RESET waterline.read_lsn.")
+        let setting = settings::get_position_setting().to_string_lossy();
+        Report::new("25006", format!("cannot write or lock rows while {setting} selects LSN {lsn}"))
+            .with_hint(format!("Run RESET {setting}."))
             .raise();
     }
 }

@@ -49,7 +49,12 @@ pub(super) unsafe fn run_query(query: *mut QueryDesc, run: impl FnOnce()) {
         let _scope = settings::ReadLsnScope::keep_value();
         run();
     };
-    if lsn == settings::get_read_lsn() { run() } else { settings::run_with_lsn(settings::READ_LSN_SETTING, lsn, run) }
+    if lsn == settings::get_read_lsn() {
+        return run();
+    }
+    settings::run_with_lsn(settings::READ_TIME_SETTING, None, || {
+        settings::run_with_lsn(settings::READ_LSN_SETTING, lsn, run);
+    });
 }
 
 /// The statements that check a constraint or a partition bound, or rewrite a table, need its current rows.

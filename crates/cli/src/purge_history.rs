@@ -1,0 +1,79 @@
+//! What still holds a table's erased rows after `waterline purge` has rewritten its files.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use waterline_columnar::manifest::ManifestReader;
+use waterline_columnar::manifest::rpc::{EndHistory, MetadataRequest};
+use waterline_columnar::{FileId, build_branch_config, open_object_store};
+use waterline_metadata::verify::has_table_name;
+use waterline_protocol::config::ObjectStoreConfig;
+use waterline_protocol::singleton::SingletonClient;
+use waterline_protocol::transport::Transport;
+use waterline_protocol::{ClusterConfig, Role};
+use waterline_types::record::LeaseHolder;
+use waterline_types::{ControlState, ErrorKind, Lsn, TableId};
+
+use crate::branch::list_stored_branches;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns once no position below `lsn` is readable without a pin, and the files that only those needed are deleted.
+pub async fn end_history(config: &ClusterConfig, transport: &Transport, lsn: Lsn) -> Result<()> {
+    let metadata = SingletonClient::<MetadataRequest>::new(config, transport, Role::Metadata);
+    let (request, mut reported_obstacle) = (EndHistory { lsn, max_file_id: FileId::generate() }, String::new());
+    loop {
+        let obstacle = match metadata.call_active(&request).await {
+            Ok(None) => return Ok(()),
+            Ok(Some(obstacle)) => obstacle,
+            Err(error) if error.kind == ErrorKind::Unavailable => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        if obstacle != reported_obstacle {
+            eprintln!("waiting: {obstacle}");
+            reported_obstacle = obstacle;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns `path`, which names the branch in `store_config`, and the paths of its descendants.
+async fn list_branch_paths(store_config: ObjectStoreConfig, path: String) -> Result<Vec<String>> {
+    let (mut pending_branches, mut paths) = (vec![(store_config, path)], Vec::new());
+    while let Some((store_config, path)) = pending_branches.pop() {
+        for name in list_stored_branches(&*open_object_store(&store_config)?).await? {
+            pending_branches.push((build_branch_config(&store_config, &name), format!("{path}/{name}")));
+        }
+        paths.push(path);
+    }
+    Ok(paths)
+}
+
+/// Prints each pin and branch from before `purge_lsn` that has one of `tables`, or an earlier table called `table_name`.
+pub async fn print_holders(
+    config: &ClusterConfig,
+    control: &ControlState,
+    (table_name, tables): (&str, &[TableId]),
+    purge_lsn: Lsn,
+) -> Result<()> {
+    let reader = ManifestReader::new(open_object_store(&config.object_store)?);
+    for (holder, lease) in control.leases.iter().filter(|(_, lease)| lease.lsn < purge_lsn) {
+        let LeaseHolder::Pin(pin_name) = holder else { continue };
+        // A damaged manifest may have the table. The pin also keeps the rest of its fold, and its packs.
+        let has_table = reader.load_for_lsn(lease.lsn).await.map_or(true, |manifest| {
+            let old_tables = manifest.get_descriptors_at(manifest.min_readable_lsn);
+            let mut descriptors = old_tables.values().chain(manifest.control.tables.values());
+            descriptors.any(|table| tables.contains(&table.id) || has_table_name(table, table_name))
+        });
+        match holder.get_branch_name() {
+            _ if !has_table => {}
+            None => println!("Pin {pin_name} may hold erased rows until it is released."),
+            Some(name) => {
+                for path in list_branch_paths(build_branch_config(&config.object_store, name), name.to_owned()).await? {
+                    println!("Branch {path} may hold erased rows until it is deleted.");
+                }
+            }
+        }
+    }
+    Ok(())
+}
