@@ -9,6 +9,7 @@ mod connection;
 mod disk;
 pub mod election_model;
 mod faults;
+mod lock_free;
 mod message;
 mod model;
 mod registry;
@@ -16,4 +17,5 @@ mod roles;
 mod scenario;
 mod world;
 
+pub use lock_free::MarkFault;
 pub use scenario::{Failure, PlantedFault, Report, Scenario, run_simulation};

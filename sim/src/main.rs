@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use clap::Parser;
 use parking_lot::Mutex;
 use waterline_sim::election_model::{Bounds, check_model};
-use waterline_sim::{PlantedFault, Scenario, run_simulation};
+use waterline_sim::{MarkFault, PlantedFault, Scenario, run_simulation};
 
 #[derive(Parser)]
 enum Command {
@@ -21,6 +21,9 @@ enum Command {
         threads: usize,
         #[arg(long)]
         plant: Option<PlantedFault>,
+        /// For the scenario lock-free
+        #[arg(long, conflicts_with = "plant")]
+        plant_mark_fault: Option<MarkFault>,
         #[arg(long, default_value = "faults")]
         scenario: Scenario,
     },
@@ -30,8 +33,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let is_success = match Command::parse() {
-        Command::Run { first_seed, seed_count, threads, plant, scenario } => {
-            run_seeds(first_seed, seed_count, threads, scenario, plant)
+        Command::Run { first_seed, seed_count, threads, plant, plant_mark_fault, scenario } => {
+            run_seeds(first_seed, seed_count, threads, scenario, plant.or(plant_mark_fault.map(PlantedFault::Marks)))
         }
         Command::CheckElection(bounds) => match check_model(bounds) {
             Ok(state_count) => {

@@ -11,8 +11,9 @@ use waterline_log::node::Attempt;
 use waterline_metadata::writer::{StoreRequest, StoreResponse};
 use waterline_protocol::Role;
 use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, SubmitResponse};
+use waterline_protocol::marks::{Generation, MarkReply, MarkRows, MarkStatus, Receipt, SubmitConditional, SyncMarks};
 use waterline_types::control::Layout;
-use waterline_types::{ErrorKind, Lsn, NodeName, ProcessId, Record, Result, SessionId, ShardSet};
+use waterline_types::{ErrorKind, Lsn, NodeName, ProcessId, Record, Result, SessionId, ShardSet, TransactionId};
 
 use crate::model::Accounts;
 use crate::world::Host;
@@ -24,6 +25,7 @@ pub enum Request {
     Connect(DuplexStream),
     Replicate(Envelope),
     Submit(Record, Attempt),
+    Marks(Box<MarkRequest>),
     /// A read index.
     GetLayout,
     NodeHeartbeat(NodeHeartbeat),
@@ -37,8 +39,21 @@ pub enum Request {
     PutRegistry(MemberRegistry),
 }
 
+/// A request of a model client in [`crate::lock_free`].
+#[allow(clippy::large_enum_variant)]
+pub enum MarkRequest {
+    Submit(SubmitConditional),
+    Mark(MarkRows),
+    Release(TransactionId),
+    Sync(SyncMarks),
+}
+
 pub enum Reply {
     Done,
+    Receipt(Receipt),
+    Marks(MarkReply),
+    Generation(Generation),
+    MarkStatus(MarkStatus),
     SubmitResponse(SubmitResponse),
     Layout(Lsn, Rc<Layout>),
     Records(Vec<(Lsn, Record)>),

@@ -12,6 +12,8 @@ use waterline_types::{
     TableId, TransactionId, Value, WriteBatch,
 };
 
+use crate::lock_free::LockChecker;
+
 pub const TABLE: TableId = TableId(100);
 
 /// The commit LSN and the row of an account's version.
@@ -124,6 +126,7 @@ pub struct Model {
     pub newest_sale_id: u64,
     /// The values of the sequence with CACHE 1 that clients have used.
     pub sequence_values: BTreeSet<i64>,
+    pub locks: LockChecker,
     /// How often each notable event occurred.
     pub event_counts: BTreeMap<&'static str, u64>,
 }
@@ -175,6 +178,9 @@ impl Model {
         self.log.push(record.clone());
         if let Record::FenceSession(_) = record {
             self.count_event("fenced sessions");
+        }
+        if let Record::Commit(commit) = record {
+            self.locks.check_commit(commit.transaction, &self.replica.control);
         }
         let keys = self.replica.apply_record(lsn, record);
         if let Record::AssignShards(assignments) = record {

@@ -6,10 +6,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
 use futures::executor::LocalPool;
-use waterline_log::node::DiskBudget;
+use waterline_log::node::{DiskBudget, LockFreeOptions};
 use waterline_types::{NodeName, Record};
 
 use crate::faults::Cluster;
+use crate::lock_free::MarkFault;
 use crate::roles::client::create_table;
 use crate::roles::log_node::LogSettings;
 use crate::world::World;
@@ -42,6 +43,9 @@ pub enum PlantedFault {
     OmitRecoveredLocks,
     AcceptLateLockReport,
     GrantRequestOfEarlierEpoch,
+    /// For [`Scenario::LockFree`].
+    #[value(skip)]
+    Marks(MarkFault),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -71,6 +75,8 @@ pub enum Scenario {
     /// The log has a standby. Before the random faults, all members stop during the removal of a replaced one, which is then
     /// deleted from the configuration.
     InterruptedRemoval,
+    /// Model clients commit with and without locks, across an upgrade, elections and random faults.
+    LockFree,
 }
 
 impl Scenario {
@@ -102,7 +108,9 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
         _ => [(3, 3), (5, 5), (3, 3), (5, 3)][seed as usize % 4],
     };
     let page_server_count = if matches!(scenario, Scenario::LongOutage | Scenario::StalledRebalance) { 3 } else { 2 };
-    let groups = [("log", log_count), ("pageserver", page_server_count), ("tiering", 2), ("client", 3)];
+    let (page_server_count, tiering_count) =
+        if scenario == Scenario::LockFree { (0, 0) } else { (page_server_count, 2) };
+    let groups = [("log", log_count), ("pageserver", page_server_count), ("tiering", tiering_count), ("client", 3)];
     let numbered_names =
         groups.into_iter().flat_map(|(role, count)| (0..count).map(move |index| format!("{role}-{index}")));
     let names: Vec<NodeName> = numbered_names.map(NodeName::from).chain(["store".into(), "operator".into()]).collect();
@@ -129,10 +137,17 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
         disk_budget: DiskBudget(*world.choose_item(disk_budgets)),
         cache_bytes: *world.choose_item(&[0, 4 << 10, 1 << 20]),
         max_sync_ms: *world.choose_item(&[1, 5, 30]),
+        lock_free: LockFreeOptions { is_enabled: false, row_cache_bytes: 64 << 10 },
     };
     if planted_fault == Some(PlantedFault::AcknowledgeBeforeSync) {
         // A smaller cache fails on a read of an unsynced entry, before any is lost.
         settings = LogSettings { cache_bytes: 1 << 20, max_sync_ms: 30, ..settings };
+    }
+    if scenario == Scenario::LockFree {
+        // Nothing is folded. The small cache of rows evicts, and its history of locks has collisions.
+        (settings.disk_budget, settings.max_sync_ms) = (DiskBudget(1 << 30), settings.max_sync_ms.min(5));
+        settings.lock_free =
+            LockFreeOptions { is_enabled: true, row_cache_bytes: [1 << 10, 64 << 10][seed as usize % 2] };
     }
     let (cluster, is_done) = (Cluster::new(&world, settings), Rc::new(Cell::new(false)));
     cluster.operator.clone().spawn_task(run_scenario(cluster, is_done.clone()));
@@ -151,13 +166,17 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
 
 async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
     let (host, world) = (cluster.operator.clone(), cluster.operator.world.clone());
+    if world.scenario == Scenario::LockFree {
+        cluster.run_lock_free_scenario().await;
+        return is_done.set(true);
+    }
     cluster.start_machines(if world.scenario == Scenario::GrownLog { "log-0" } else { "log" });
     if world.scenario == Scenario::Restore {
         cluster.start_machines("store");
     }
     create_table(&host).await;
     match world.scenario {
-        Scenario::Faults | Scenario::HotRow | Scenario::Restore => {}
+        Scenario::Faults | Scenario::HotRow | Scenario::Restore | Scenario::LockFree => {}
         Scenario::LongOutage => cluster.cut_off_page_servers().await,
         Scenario::StalledRebalance => cluster.stall_rebalance().await,
         Scenario::DegradedLinks => cluster.degrade_links().await,

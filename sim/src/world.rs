@@ -1,6 +1,6 @@
 //! Virtual time, machines and the network.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use waterline_columnar::manifest::registry::MemberRegistry;
 use waterline_types::{NodeName, Result, error};
 
+use crate::lock_free::{LockOwner, MarkFault, Workload};
 use crate::message::{Reply, Request};
 use crate::model::Model;
 use crate::{PlantedFault, Scenario};
@@ -104,6 +105,12 @@ pub struct World {
     pub delayed_page_server: RefCell<Option<NodeName>>,
     /// While the load is stopped, what each page server and client has last reported to hold. Empty if nothing.
     pub remaining_locks: RefCell<BTreeMap<NodeName, String>>,
+    /// These four are for [`Scenario::LockFree`].
+    pub lock_owner: RefCell<LockOwner>,
+    pub workload: Cell<Workload>,
+    /// While set, no fault delays a commit.
+    pub is_healthy: Cell<bool>,
+    pub first_leader_term: OnceCell<u64>,
 }
 
 impl World {
@@ -134,7 +141,24 @@ impl World {
             is_load_stopped: Cell::new(false),
             delayed_page_server: RefCell::default(),
             remaining_locks: RefCell::default(),
+            lock_owner: RefCell::default(),
+            workload: Cell::default(),
+            is_healthy: Cell::new(false),
+            first_leader_term: OnceCell::new(),
         })
+    }
+
+    pub fn get_mark_fault(&self) -> Option<MarkFault> {
+        let Some(PlantedFault::Marks(fault)) = self.planted_fault else { return None };
+        Some(fault)
+    }
+
+    pub fn has_mark_fault(&self, fault: MarkFault) -> bool {
+        self.get_mark_fault() == Some(fault)
+    }
+
+    pub fn count_event(&self, name: &'static str) {
+        self.model.borrow_mut().count_event(name);
     }
 
     pub fn get_now_us(&self) -> u64 {
@@ -295,6 +319,11 @@ impl Host {
         // A caller cannot tell that a message was lost.
         futures::future::OptionFuture::from(timeout).await;
         Err(error!(Unavailable, "{to} did not reply within {timeout_ms} ms"))
+    }
+
+    /// Makes the next [`Self::call_log`] start at a random log node.
+    pub fn forget_leader(&self) {
+        self.leader_index.set(self.world.draw_number(0..self.world.list_machines("log").len() as u64) as usize);
     }
 
     /// Tries the log nodes in turn until one gives a final answer. `make_request` is told whether it is the first try.

@@ -3,6 +3,7 @@
 //! The one limit is that of the design: at most a minority of log nodes have a damaged disk that is not repaired yet.
 
 mod degraded_links;
+mod lock_free;
 mod lock_leaks;
 mod lock_recovery;
 mod restore;
@@ -17,12 +18,12 @@ use waterline_protocol::log::ChangeMembership;
 use waterline_transcoder::TargetStore;
 use waterline_types::NodeName;
 
-use crate::PlantedFault;
 use crate::disk::Disk;
 use crate::message::Request;
 use crate::roles::log_node::{LogProcess, LogSettings, start_log_node};
 use crate::roles::{client, page_server, tiering};
 use crate::world::{Host, Network, World};
+use crate::{PlantedFault, Scenario};
 
 pub struct Cluster {
     world: Rc<World>,
@@ -77,6 +78,7 @@ impl Cluster {
                 Some("pageserver") => page_server::start_page_server(host, inbox, self.layer_directory.clone()),
                 Some("tiering") => tiering::start_tiering(host, self.files.clone()),
                 Some("store") => tiering::start_object_store(host, inbox, &self.files),
+                _ if self.world.scenario == Scenario::LockFree => crate::lock_free::start_client(host),
                 _ => client::start_client(host),
             }
         }

@@ -2,9 +2,11 @@
 
 mod client_requests;
 mod control_faults;
+mod mark_requests;
 mod registration;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -17,7 +19,7 @@ use waterline_log::node::{
 use waterline_log::{Feed, Subscribers};
 use waterline_protocol::batch::{Compression, decode_batch};
 use waterline_protocol::log::LeaderPosition;
-use waterline_types::{ControlState, Lsn, NodeName, Result, error};
+use waterline_types::{ControlState, Lsn, NodeName, Result, TransactionId, error};
 
 use crate::clock::run_at_time;
 use crate::disk::Disk;
@@ -38,6 +40,7 @@ pub struct LogSettings {
     pub disk_budget: DiskBudget,
     pub cache_bytes: usize,
     pub max_sync_ms: u64,
+    pub lock_free: LockFreeOptions,
 }
 
 pub struct LogProcess {
@@ -51,6 +54,8 @@ pub struct LogProcess {
     disk_budget: DiskBudget,
     is_syncing: bool,
     waiting_fetches: Vec<(Lsn, Responder)>,
+    /// For a planted fault.
+    escalated_transactions: BTreeSet<TransactionId>,
 }
 
 pub fn start_log_node(
@@ -70,7 +75,7 @@ pub fn start_log_node(
         disk_budget: settings.disk_budget,
         max_inline_entry_bytes: 300,
         max_entry_record_count: 2,
-        lock_free: LockFreeOptions { is_enabled: false, row_cache_bytes: 64 << 10 },
+        lock_free: settings.lock_free,
         coordinator: CoordinatorOptions {
             page_servers: host.world.list_machines("pageserver").into_iter().map(to_site).collect(),
             singleton_nodes: Vec::new(),
@@ -97,6 +102,7 @@ pub fn start_log_node(
         disk_budget,
         is_syncing: false,
         waiting_fetches: Vec::new(),
+        escalated_transactions: BTreeSet::new(),
     };
     let process = Rc::new(RefCell::new(process));
     registration::start_registration(&host, &process);
@@ -154,7 +160,8 @@ fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
     }
     let (host, shared_process) = (process.host.clone(), shared_process.clone());
     process.host.spawn_task(async move {
-        let is_stalled = host.world.scenario != Scenario::HotRow && host.world.draw_chance(0.002);
+        let is_stalled =
+            !matches!(host.world.scenario, Scenario::HotRow | Scenario::LockFree) && host.world.draw_chance(0.002);
         let max_sync_ms = if is_stalled { 1500 } else { max_sync_ms };
         let stall_token = is_stalled.then(|| host.world.sync_stall_token.clone());
         host.sleep_ms(host.world.draw_number(0..max_sync_ms + 1)).await;
@@ -208,6 +215,7 @@ impl LogProcess {
                     Box::new(|result| responder.send(result.map(|reply| Reply::SubmitResponse(reply.response))));
                 node.submit_block(Submissions::from_record(callback, record, attempt));
             }
+            Request::Marks(request) => self.handle_mark_request(*request, responder),
             Request::GetLayout => node.request_read(Box::new(|result| {
                 responder.send(result.map(|(state, _)| Reply::Layout(state.lsn, Rc::new(state.layout.clone()))));
             })),

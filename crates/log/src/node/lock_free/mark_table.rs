@@ -119,3 +119,47 @@ impl MarkTable {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use waterline_protocol::marks::MAX_ROW_MARK_COUNT;
+
+    use super::*;
+
+    const LOCK: RowLock = RowLock { table: TableId(100), key_hash: 7, mode: LockMode::Update };
+
+    fn build_id(slot: u32, sequence: u64) -> TransactionId {
+        TransactionId { session: SessionId(1), slot, sequence }
+    }
+
+    #[test]
+    fn marks_of_each_form_block_only_other_transactions_until_their_removal() {
+        let filler_rows = (1000..).take(MAX_ROW_MARK_COUNT).map(|key_hash| RowLock { key_hash, ..LOCK });
+        for (marks, blocks_other_rows) in [
+            (Marks { rows: [LOCK; 2].into(), ..Marks::default() }, false),
+            (Marks { rows: filler_rows.chain([LOCK]).collect(), ..Marks::default() }, false),
+            (Marks { tables: vec![(LOCK.table, LOCK.mode)], ..Marks::default() }, true),
+        ] {
+            let mut table = MarkTable::default();
+            let has_conflict =
+                |table: &MarkTable, id, lock| table.has_row_conflict(id, lock) || table.has_table_conflict(id, lock);
+            table.add_marks(build_id(0, 5), &marks);
+            assert!(!has_conflict(&table, build_id(0, 5), LOCK));
+            assert!(has_conflict(&table, build_id(0, 6), LOCK) && has_conflict(&table, build_id(1, 5), LOCK));
+            assert_eq!(has_conflict(&table, build_id(1, 5), RowLock { key_hash: 8, ..LOCK }), blocks_other_rows);
+            assert!(!has_conflict(&table, build_id(1, 5), RowLock { table: TableId(101), key_hash: 8, ..LOCK }));
+            assert!(table.remove_marks(build_id(0, 4)).is_none() && table.remove_marks(build_id(0, 5)).is_some());
+            assert!(table.row_counts.is_empty() && table.table_holders.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_release_ends_its_transaction_and_the_earlier_ones_of_its_slot() {
+        let mut table = MarkTable::default();
+        for sequence in [5, 3] {
+            table.remove_marks(build_id(0, sequence));
+            table.record_release(build_id(0, sequence));
+        }
+        assert_eq!([4, 5, 6].map(|sequence| table.has_ended(build_id(0, sequence))), [true, true, false]);
+    }
+}

@@ -54,8 +54,8 @@ pub(super) enum CheckResult {
 /// A row for which a lock-free commit has waited.
 struct Contention {
     wait_tick: u64,
-    /// When a mark last met another, which shows a queue at the row's owner.
-    queue_tick: Option<u64>,
+    /// The last transaction whose mark was not stored, until its grant. The row's queue at its owner lasts that long.
+    last_waiter: Option<TransactionId>,
 }
 
 pub(super) struct LockFreeState<S> {
@@ -141,7 +141,7 @@ impl<S> LockFreeState<S> {
         let Some(blocker) = commit.locks.iter().find_map(find_blocker) else { return CheckResult::Pass };
         if let Blocker::Row(key_hash) = blocker {
             let contention =
-                self.contended_rows.entry(key_hash).or_insert(Contention { wait_tick: 0, queue_tick: None });
+                self.contended_rows.entry(key_hash).or_insert(Contention { wait_tick: 0, last_waiter: None });
             contention.wait_tick = self.tick_count;
         }
         let end_tick = *wait_end_tick.get_or_insert_with(|| {
@@ -225,15 +225,17 @@ impl<S> LockFreeState<S> {
         is_open
     }
 
-    /// Returns whether a mark of a lock that is not granted yet could keep lock-free commits waiting behind a queue of holders.
-    fn is_queued(&mut self, transaction: TransactionId, lock: RowLock) -> bool {
+    /// Returns whether `transaction` joins a queue for a contended row. Its mark would block commits until it has left that.
+    fn track_queue(&mut self, transaction: TransactionId, lock: RowLock, is_granted: bool) -> bool {
         let contention = self.contended_rows.get_mut(&lock.key_hash).filter(|_| lock.mode > LockMode::KeyShare);
-        let Some(Contention { queue_tick, .. }) = contention else { return false };
-        if self.marks.has_row_conflict(transaction, lock) {
-            *queue_tick = Some(self.tick_count);
+        let Some(Contention { last_waiter, .. }) = contention else { return false };
+        last_waiter.take_if(|waiter| is_granted && *waiter == transaction);
+        // The row is unmarked between two holders of its queue.
+        let is_queued = !is_granted && (last_waiter.is_some() || self.marks.has_row_conflict(transaction, lock));
+        if is_queued {
+            *last_waiter = Some(transaction);
         }
-        // The row is unmarked between two holders, while the queue lasts.
-        queue_tick.is_some_and(|tick| self.tick_count <= tick + u64::from(MAX_MARK_WAIT_MS) / TICK_MS)
+        is_queued
     }
 
     fn find_last_conflict(&self, marks: &Marks) -> Lsn {

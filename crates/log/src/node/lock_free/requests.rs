@@ -15,7 +15,7 @@ impl<S> LockFreeState<S> {
                 false => error!(SessionFenced, "session {} is fenced", transaction.session),
             });
         }
-        let is_stored = is_granted || !marks.rows.iter().any(|&row| self.is_queued(transaction, row));
+        let is_stored = !marks.rows.iter().any(|&row| self.track_queue(transaction, row, is_granted));
         if is_stored {
             self.marks.add_marks(transaction, marks);
         }
