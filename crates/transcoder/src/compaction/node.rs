@@ -34,8 +34,12 @@ const ROW_GROUP_COPY_COUNT: u64 = 4;
 const MIN_ROW_GROUP_BYTES: u64 = 8 << 20;
 /// The memory of the process without jobs, with its caches.
 const FIXED_MEMORY_BYTES: u64 = 128 << 20;
-/// Every other worker takes only jobs up to this size, so that small files are merged while large jobs run.
+/// Some workers take only jobs up to this size, so that small files are merged while large jobs run.
 const SHORT_JOB_BYTES: u64 = 64 << 20;
+/// Those are two of the first four workers, and one of every further four. More would idle while a backlog makes all jobs large.
+const WORKERS_PER_SHORT_WORKER: u64 = 4;
+/// A job waits for the object store and the manifest for about half of its time.
+const WORKERS_PER_CORE: u64 = 2;
 const MIN_WORKER_COUNT: u64 = 2;
 const CONCURRENT_JOB_COUNT: usize = 16;
 const MAX_PUBLICATION_ATTEMPTS: u32 = 8;
@@ -72,9 +76,10 @@ pub fn run_compactor(context: NodeContext) -> anyhow::Result<()> {
     compactor.context.status.lock().is_ready = true;
     let core_count = std::thread::available_parallelism()?.get() as u64;
     let mut workers = tokio::task::JoinSet::new();
-    for index in 0..(memory_bytes / JOB_MEMORY_BYTES).min(core_count).max(MIN_WORKER_COUNT) {
+    for index in 0..(memory_bytes / JOB_MEMORY_BYTES).min(WORKERS_PER_CORE * core_count).max(MIN_WORKER_COUNT) {
         let (compactor, handle) = (compactor.clone(), runtime.handle().clone());
-        let max_input_bytes = if index % 2 == 0 { u64::MAX } else { SHORT_JOB_BYTES };
+        let is_short = index == 1 || (index + 1).is_multiple_of(WORKERS_PER_SHORT_WORKER);
+        let max_input_bytes = if is_short { SHORT_JOB_BYTES } else { u64::MAX };
         workers.spawn_blocking(move || handle.block_on(compactor.run_worker(max_input_bytes)));
     }
     let result = runtime.block_on(workers.join_next());
