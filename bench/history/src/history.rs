@@ -98,9 +98,7 @@ impl History {
                         statistics: layout.compute_statistics(&groups),
                         level,
                         is_rewrite,
-                        lookup_bytes: template
-                            .lookup_bytes
-                            .map(|group_bytes| group_bytes * (groups.end - groups.start)),
+                        lookup_sections: layout.describe_lookup_sections(template.lookup_sections),
                         ..template.clone()
                     }));
                 }

@@ -42,6 +42,16 @@ impl Column {
         Self::Scattered { get_value, bounds: min as i64..=max as i64 }
     }
 
+    /// The column must not be `Text`.
+    pub fn get_integer(&self, group: u64, row: usize) -> i64 {
+        match self {
+            Self::Integer(get_value) => get_value(row),
+            Self::Linear { get_first, step } => get_first(row) + step * group as i64,
+            Self::Scattered { get_value, .. } => get_value(group, row),
+            Self::Text(_) => unreachable!("the column holds text"),
+        }
+    }
+
     pub fn depends_on_group(&self) -> bool {
         matches!(self, Self::Linear { .. } | Self::Scattered { .. })
     }
@@ -76,6 +86,20 @@ impl Series {
             Content::Rows { columns, .. } => columns,
             Content::Deletes { .. } => &[],
         }
+    }
+
+    /// Returns the row groups whose keys decide the sizes of slots.
+    pub fn list_sample_groups(&self) -> [u64; 3] {
+        [0, self.group_count / 2, self.group_count - 1]
+    }
+
+    pub fn visit_keys<T>(&self, group: u64, rows: impl Iterator<Item = usize>, visit: impl FnOnce(&[&[u8]]) -> T) -> T {
+        let (mut builder, mut key_bytes, mut offsets) = (KeyBuilder::new(), Vec::new(), vec![0]);
+        for row in rows {
+            key_bytes.extend_from_slice(self.build_key(group, row, &mut builder));
+            offsets.push(key_bytes.len());
+        }
+        visit(&Vec::from_iter(offsets.array_windows().map(|&[start, end]| &key_bytes[start..end])))
     }
 
     /// Overwrites `builder`.

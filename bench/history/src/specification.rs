@@ -45,6 +45,7 @@ impl Specification {
         manifest: &Manifest,
     ) -> Result<Self> {
         parameters.choose_block_count()?;
+        manifest.control.version.require_version(6, "a computed history")?;
         let find_table = |name: &str| {
             let full_name = if name == INDEX_NAME { name.to_owned() } else { format!("{table_prefix}{name}") };
             let table = manifest.control.tables.values().find(|table| table.name == full_name);

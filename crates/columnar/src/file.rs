@@ -210,9 +210,33 @@ pub struct DataFile {
     /// One for each column of `statistics`. `None` for a file of format version 1.
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub iceberg_columns: Option<Box<[IcebergColumn]>>,
-    /// The size of the sections that only look-ups read. `None` if the writer was not asked for them.
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
-    pub lookup_bytes: Option<u64>,
+    pub lookup_sections: LookupSections,
+}
+
+/// The sections that only look-ups read, as the writer was asked for them. A small file has none, and a size of 0.
+/// Stored by variant index: append only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LookupSections {
+    #[default]
+    None,
+    PageCopies {
+        size_bytes: u64,
+    },
+    /// Requires cluster version 6. `size_bytes` includes the block index, whose `index_bytes` precede the directory.
+    RowBlocks {
+        size_bytes: u64,
+        index_bytes: u64,
+    },
+}
+
+impl LookupSections {
+    pub fn get_size_bytes(self) -> u64 {
+        match self {
+            Self::None => 0,
+            Self::PageCopies { size_bytes } | Self::RowBlocks { size_bytes, .. } => size_bytes,
+        }
+    }
 }
 
 /// Describes the Parquet column that Iceberg engines read.

@@ -20,8 +20,12 @@ mod write;
 
 /// The sections that a column file has beside its Parquet data, for tools that inspect or compute files.
 pub mod sections {
+    pub use crate::format::block_index::{IndexPage, IndexPageEntry, RowBlocks, encode_index_page};
     pub use crate::format::directory::*;
     pub use crate::format::key_filter::{FilterLayout, fill_filter};
+    pub use crate::format::row_block::{
+        FRAME_HEADER_BYTES, get_frame_payload, split_block, write_block_column, write_block_keys, write_frame,
+    };
     pub use crate::format::schema::{ColumnFormat, HiddenColumn};
     pub use crate::write::encode_delete_key;
 }
@@ -32,7 +36,7 @@ pub use bucket::{
 };
 pub use decoder_panics::is_catching_decoder_panic;
 pub use file::{
-    DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, IcebergColumn,
+    DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, IcebergColumn, LookupSections,
     MAX_WHOLE_FILE_BYTES, PackLocation, PositionDelete, RowLocation, SYSTEM_TABLES_PREFIX, TABLES_PREFIX,
     compute_name_digest, compute_root_digest, get_table_prefix,
 };

@@ -51,7 +51,7 @@ fn describe_data_file(index: u64, lsn: Lsn) -> Arc<DataFile> {
         has_exceptional_values: false,
         level: 0,
         is_rewrite: false,
-        lookup_bytes: Some(0),
+        lookup_sections: waterline_columnar::LookupSections::RowBlocks { size_bytes: 0, index_bytes: 0 },
         iceberg_columns: Some((0..COLUMN_COUNT).map(|_| Default::default()).collect()),
     })
 }

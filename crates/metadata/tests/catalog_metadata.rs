@@ -45,7 +45,7 @@ fn add_file(manifest: &mut Manifest, random: &mut StdRng) {
         has_exceptional_values: false,
         level: 0,
         is_rewrite: false,
-        lookup_bytes: None,
+        lookup_sections: Default::default(),
         iceberg_columns: Some([Default::default(); COLUMN_COUNT].into()),
     };
     Arc::make_mut(manifest.tables.entry(TABLE).or_default()).insert_data_file(Arc::new(file));

@@ -32,7 +32,7 @@ fn build_file(table: TableId, id: FileId, size_bytes: u64) -> Arc<DataFile> {
         has_exceptional_values,
         level,
         is_rewrite,
-        lookup_bytes: Some(0),
+        lookup_sections: waterline_columnar::LookupSections::RowBlocks { size_bytes: 0, index_bytes: 0 },
         iceberg_columns: Some([].into()),
     })
 }

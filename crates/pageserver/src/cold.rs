@@ -1,6 +1,8 @@
 //! Reads of keys that the layers do not answer, from the column files.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +23,8 @@ const RESTARTED_READ_TIMEOUT: Duration = Duration::from_secs(6);
 const MAX_CONCURRENT_CHECK_COUNT: usize = 2048;
 /// Bounds the time for which an unreadable file delays a new manifest, and with it eviction.
 const MAX_PREFETCH_ATTEMPT_COUNT: usize = 4;
+/// The same for the preload of its files, which then continues in the background.
+const PRELOAD_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Keys of one table that have not changed between `horizon` and `lsn`.
 pub struct ColdRead {
@@ -36,6 +40,10 @@ pub struct ColdReader {
     pub column_store: ColumnStore,
     /// The files at the newest loaded watermark.
     newest_view: RwLock<Arc<View>>,
+    /// Set while the files of a later manifest than that of `newest_view` are preloaded.
+    is_preloading: AtomicBool,
+    /// The tables whose rows this process has read from the column files.
+    read_tables: RwLock<BTreeSet<TableId>>,
     row_permits: Semaphore,
     /// Separate, so that inserts do not queue behind reads that wait for the object store.
     check_permits: Semaphore,
@@ -52,6 +60,8 @@ impl ColdReader {
         Ok(Self {
             column_store,
             newest_view,
+            is_preloading: AtomicBool::new(false),
+            read_tables: RwLock::default(),
             row_permits,
             check_permits,
             key_prefetcher: KeyPrefetcher::default(),
@@ -69,20 +79,54 @@ impl ColdReader {
         self.newest_view.read().get_lsn()
     }
 
+    pub fn has_read_table(&self, table: TableId) -> bool {
+        self.read_tables.read().contains(&table)
+    }
+
     /// Loads a manifest whose number and watermark are at least those given, which have been published.
     ///
-    /// Insert checks stay on the previous manifest until the filters at `horizon` are cached.
-    pub async fn advance_manifest(&self, number: u64, watermark: Lsn, horizon: Lsn) -> Result<()> {
+    /// Insert checks stay on the previous manifest until the filters at `horizon` are cached, and reads of rows until the
+    /// new files of `preloaded_tables` are preloaded.
+    pub async fn advance_manifest(
+        &self,
+        number: u64,
+        watermark: Lsn,
+        horizon: Lsn,
+        preloaded_tables: Vec<TableId>,
+    ) -> Result<()> {
         self.column_store.advance_to_number(number).await?;
         self.column_store.advance_to(watermark).await?;
         let view = Arc::new(self.column_store.view_at(self.column_store.get_watermark()).await?);
-        for _ in 0..MAX_PREFETCH_ATTEMPT_COUNT {
-            if self.key_prefetcher.prefetch_greatest_keys(&view, horizon).await {
-                break;
+        let prefetch_keys = async {
+            for _ in 0..MAX_PREFETCH_ATTEMPT_COUNT {
+                if self.key_prefetcher.prefetch_greatest_keys(&view, horizon).await {
+                    break;
+                }
             }
-        }
+        };
+        tokio::join!(self.preload_new_files(Arc::clone(&view), preloaded_tables), prefetch_keys);
+        self.read_tables.write().retain(|table| view.get_table_files(*table).is_some());
         *self.newest_view.write() = view;
         Ok(())
+    }
+
+    async fn preload_new_files(&self, view: Arc<View>, tables: Vec<TableId>) {
+        let previous_view = self.get_newest_view();
+        self.is_preloading.store(true, Ordering::Relaxed);
+        let preload = tokio::spawn(async move {
+            view.get_reader().preload_new_files(previous_view.get_manifest(), view.get_manifest(), &tables).await;
+        });
+        drop(tokio::time::timeout(PRELOAD_TIMEOUT, preload).await);
+        self.is_preloading.store(false, Ordering::Relaxed);
+    }
+
+    /// The keys of `read` have the same versions in any manifest that covers a position from its horizon to its LSN.
+    async fn select_view(&self, read: &ColdRead) -> Result<View> {
+        let previous_view = self.is_preloading.load(Ordering::Relaxed).then(|| self.get_newest_view());
+        Ok(match previous_view.filter(|view| (read.horizon..=read.lsn).contains(&view.get_lsn())) {
+            Some(view) => view.with_max_commit_lsn(read.horizon),
+            None => self.column_store.view_at(read.lsn).await?.with_max_commit_lsn(read.horizon),
+        })
     }
 
     /// Returns true if key bounds and filters in memory show that a key, unchanged between `horizon` and `lsn`, does
@@ -139,8 +183,11 @@ impl ColdReader {
         reserve_memory: ReserveMemory<'_>,
     ) -> Result<Vec<Option<RowVersion>>> {
         let _permit = if read.returns_rows { &self.row_permits } else { &self.check_permits }.acquire().await;
-        let view = self.column_store.view_at(read.lsn).await?.with_max_commit_lsn(read.horizon);
+        let view = self.select_view(read).await?;
         if read.returns_rows {
+            if !self.has_read_table(read.table) {
+                self.read_tables.write().insert(read.table);
+            }
             let rows = view.get_rows_with_locations(read.table, &read.keys, reserve_memory).await?;
             let mut row_locations = self.row_locations.lock();
             let versions = read.keys.iter().zip(rows).map(|(key, row)| {

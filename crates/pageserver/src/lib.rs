@@ -3,6 +3,7 @@
 mod background;
 mod budget;
 mod cold;
+mod cold_preload;
 mod deferred_requests;
 mod intent_reader;
 mod key_prefetch;

@@ -35,7 +35,7 @@ use crate::store::Store;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const CORES_PER_BACKGROUND_THREAD: usize = 4;
+const CORES_PER_BACKGROUND_THREAD: usize = 2;
 /// The allocator keeps about 15 MiB for each thread that decodes column pages, which may take a sixteenth of the budget.
 const MEMORY_PER_BACKGROUND_THREAD_BYTES: u64 = 256 << 20;
 /// A thread that loads a resident table holds up to 128 MiB of pages and rows, which may take an eighth of the budget.

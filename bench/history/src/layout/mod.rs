@@ -1,13 +1,14 @@
 //! Maps byte ranges of computed files to bytes. Only this module knows the physical format.
 //!
-//! The product's writer encodes one row group of a series, the template, and so decides the pages, encodings, page
-//! copies and filters. The pages of columns that are equal in all row groups are copied from it. Every other page,
-//! index and filter becomes a slot of fixed size whose last four bytes are the CRC-32C of the others.
+//! The product's writer encodes one row group of a series, the template, and so decides the pages, encodings, row
+//! blocks and filters. The pages of columns that are equal in all row groups are copied from it. Every other page,
+//! block, index and filter becomes a slot of fixed size whose last four bytes are the CRC-32C of the others.
 //!
 //! Invariant, which `pages::finish_slot` enforces: all row groups of a series have the same offsets, lengths and
 //! checksums. So an index needs no page's content, a directory no index's, and a range costs time in proportion to its
 //! length.
 
+mod blocks;
 mod pages;
 mod segments;
 mod template;
@@ -16,7 +17,7 @@ mod trailer;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use waterline_columnar::{DataFile, FileId};
+use waterline_columnar::{DataFile, FileId, LookupSections};
 
 use self::segments::{Segment, Segments, Target};
 use self::template::Template;
@@ -29,6 +30,7 @@ pub struct Layout {
     pub series: Series,
     template: Template,
     segments: Segments,
+    index_slots: Vec<Range<u64>>,
     root_uri: String,
     group_bytes: u64,
     file_group_count: u64,
@@ -45,7 +47,8 @@ impl Layout {
             }
             Content::Deletes { .. } => 1,
         };
-        Ok(Self { series, template, segments, root_uri: specification.root_uri.clone(), group_bytes, file_group_count })
+        let (index_slots, root_uri) = (blocks::list_index_slots(&template), specification.root_uri.clone());
+        Ok(Self { series, template, segments, index_slots, root_uri, group_bytes, file_group_count })
     }
 
     pub fn get_file_count(&self) -> u64 {
@@ -65,8 +68,19 @@ impl Layout {
         group % self.file_group_count * self.group_bytes
     }
 
-    pub fn get_directory_offset(&self) -> u64 {
+    fn get_index_offset(&self) -> u64 {
         MAGIC.len() as u64 + self.file_group_count * self.group_bytes
+    }
+
+    pub fn get_directory_offset(&self) -> u64 {
+        self.get_index_offset() + self.file_group_count * self.get_group_index_bytes()
+    }
+
+    pub fn describe_lookup_sections(&self, template_sections: LookupSections) -> LookupSections {
+        let LookupSections::RowBlocks { .. } = template_sections else { return template_sections };
+        let block_bytes: u64 = self.segments.block_slots.iter().map(|slot| u64::from(slot.length)).sum();
+        let index_bytes = self.file_group_count * self.get_group_index_bytes();
+        LookupSections::RowBlocks { size_bytes: self.file_group_count * block_bytes + index_bytes, index_bytes }
     }
 
     /// Returns the CRC-32C of the bytes before the directory, which is the same for all files.
@@ -74,7 +88,8 @@ impl Layout {
         let start = MAGIC.len() as u64;
         let group_checksum = crc32c::crc32c(&self.read_range(0, FileId(0), start..start + self.group_bytes)?);
         let append_group = |checksum, _| crc32c::crc32c_combine(checksum, group_checksum, self.group_bytes as usize);
-        Ok((0..self.file_group_count).fold(crc32c::crc32c(MAGIC), append_group))
+        let index = self.read_range(0, FileId(0), self.get_index_offset()..self.get_directory_offset())?;
+        Ok(crc32c::crc32c_append((0..self.file_group_count).fold(crc32c::crc32c(MAGIC), append_group), &index))
     }
 
     /// `range` must be within the file.
@@ -104,13 +119,16 @@ impl Layout {
             *buffer = self.encode_trailer(file_index)?.0;
             return Ok((self.get_directory_offset(), buffer));
         }
+        buffer.clear();
+        if offset >= self.get_index_offset() {
+            return Ok((self.write_index_page(file_index, file, offset, buffer)?, buffer));
+        }
         let group = self.get_file_groups(file_index).start + groups_offset / self.group_bytes;
         let (shift, entries) = (self.get_shift(group), &self.segments.entries);
         let (extent, segment) = &entries[entries.partition_point(|(extent, _)| extent.offset + shift <= offset) - 1];
         if let Segment::Constant(bytes) = segment {
             return Ok((extent.offset + shift, bytes));
         }
-        buffer.clear();
         let result = segment.write_slot(*extent, Target { series: &self.series, file, group, shift }, buffer);
         result
             .with_context(|| format!("cannot compute offset {offset} of file {file} of {}", self.series.table_name))?;

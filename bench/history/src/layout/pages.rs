@@ -188,7 +188,7 @@ impl VariablePage {
             }
             Self::Keys(rows) => {
                 let mut max_bytes = 0;
-                for group in [0, series.group_count / 2, series.group_count - 1] {
+                for group in series.list_sample_groups() {
                     max_bytes = max_bytes.max(compress_body(&encode_key_body(series, group, rows.clone()).0)?.len());
                 }
                 max_bytes + max_bytes / 12 + 112
@@ -201,14 +201,8 @@ impl VariablePage {
         Ok(MAX_HEADER_BYTES + frame_bytes)
     }
 
-    /// With `slot_bytes`, a skippable frame pads the page to that size, and its CRC-32C is `CRC_RESIDUE`.
-    pub fn write_page(
-        &self,
-        series: &Series,
-        group: u64,
-        slot_bytes: Option<usize>,
-        output: &mut Vec<u8>,
-    ) -> Result<()> {
+    /// A skippable frame pads the page to `slot_bytes`, and its CRC-32C is `CRC_RESIDUE`.
+    pub fn write_page(&self, series: &Series, group: u64, slot_bytes: usize, output: &mut Vec<u8>) -> Result<()> {
         let store_raw = |details, body: Vec<u8>| (details, body.len(), encode_raw_frame(&body));
         let (details, body_bytes, frame) = match self {
             Self::Linear { row_count, first_value, step, delta_blocks } => {
@@ -238,11 +232,6 @@ impl VariablePage {
             }
         };
         let start = output.len();
-        let Some(slot_bytes) = slot_bytes else {
-            output.extend(encode_page_header(details, body_bytes, frame.len()));
-            output.extend_from_slice(&frame);
-            return Ok(());
-        };
         let stored_bytes = slot_bytes - encode_page_header(details, 0, 0).len();
         output.extend(encode_page_header(details, body_bytes, stored_bytes));
         output.extend_from_slice(&frame);

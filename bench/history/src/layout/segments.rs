@@ -3,31 +3,29 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use waterline_columnar::sections::{
-    ColumnPages, FilterLayout, HiddenColumn, Page, PageIndex, encode_page_set, encode_section, fill_filter,
-    find_page_in_set,
+    ColumnPages, FilterLayout, HiddenColumn, Page, PageIndex, encode_page_index, fill_filter,
 };
 use waterline_columnar::{Extent, FileId};
 use waterline_types::KeyBuilder;
 
 use super::MAGIC;
+use super::blocks::{VariableBlock, list_blocks};
 use super::pages::{CHECKSUM_BYTES, CRC_RESIDUE, MIN_PADDING_BYTES, VariablePage, finish_slot};
-use super::template::{Template, slice_extent};
+use super::template::Template;
 use crate::series::{Column, Content, Series};
 
 /// Two integers, or the key of a delete.
 const MAX_KEY_BYTES: usize = 24;
 /// Beyond every file's size.
 const MAX_OFFSET: u64 = 1 << 38;
-const MAX_PAGE_LENGTH_BYTES: usize = 3;
 
 pub enum Segment {
     Constant(Bytes),
     Page(VariablePage),
-    /// Of constants and pages.
-    PageSet(Vec<Segment>),
+    Block(VariableBlock),
     /// Its offsets are those of a file's first row group.
     Index {
         index: PageIndex,
@@ -53,34 +51,21 @@ impl Segment {
         let (start, slot_bytes, mut builder) = (output.len(), extent.length as usize, KeyBuilder::new());
         match self {
             Self::Constant(_) => unreachable!("a constant is no slot"),
-            Self::Page(page) => return page.write_page(series, group, Some(slot_bytes), output),
-            Self::PageSet(members) => {
-                let encode_member = |member: &Self| match member {
-                    Self::Constant(bytes) => Ok(bytes.clone()),
-                    Self::Page(page) => {
-                        let mut bytes = Vec::new();
-                        page.write_page(series, group, None, &mut bytes).map(|()| bytes.into())
-                    }
-                    _ => unreachable!("a page set holds only pages"),
-                };
-                let pages = members.iter().map(encode_member).collect::<Result<Vec<Bytes>>>()?;
-                output.extend_from_slice(&encode_page_set(pages.iter().map(|page| &page[..])));
+            Self::Page(page) => return page.write_page(series, group, slot_bytes, output),
+            Self::Block(block) => {
+                block.write_block(series, group, file, Extent { offset: extent.offset + shift, ..extent }, output);
             }
             Self::Index { index, key_column } => {
                 let key_pages = index.columns[*key_column].pages.iter();
                 let first_keys =
                     key_pages.map(|page| series.build_key(group, page.first_row as usize, &mut builder).into());
-                output.extend(encode_section(&shift_index(index, shift, first_keys.collect()))?);
+                output.extend(encode_page_index(&shift_index(index, shift, first_keys.collect()))?);
             }
             Self::Filter(layout) => {
-                let (mut key_bytes, mut offsets) = (Vec::new(), vec![0]);
-                for row in 0..series.group_row_count {
-                    key_bytes.extend_from_slice(series.build_key(group, row, &mut builder));
-                    offsets.push(key_bytes.len());
-                }
-                let keys = offsets.array_windows().map(|&[start, end]| &key_bytes[start..end]);
                 output.resize(start + slot_bytes - CHECKSUM_BYTES, 0);
-                fill_filter(&mut output[start..], *layout, keys, file, extent.offset + shift);
+                series.visit_keys(group, 0..series.group_row_count, |keys| {
+                    fill_filter(&mut output[start..], *layout, keys.iter().copied(), file, extent.offset + shift);
+                });
             }
         }
         finish_slot(output, start, slot_bytes)
@@ -95,11 +80,7 @@ fn map_extents(index: &PageIndex, first_keys: Vec<Box<[u8]>>, map_extent: impl F
         pages: map_pages(&column.pages),
         index_in_set: column.index_in_set,
     };
-    PageIndex {
-        columns: index.columns.iter().map(map_column).collect(),
-        first_keys,
-        page_sets: map_pages(&index.page_sets),
-    }
+    PageIndex { columns: index.columns.iter().map(map_column).collect(), first_keys, page_sets: Vec::new() }
 }
 
 fn shift_index(index: &PageIndex, shift: u64, first_keys: Vec<Box<[u8]>>) -> PageIndex {
@@ -109,6 +90,8 @@ fn shift_index(index: &PageIndex, shift: u64, first_keys: Vec<Box<[u8]>>) -> Pag
 /// The segments of a file's first row group, in order. They follow the magic number without a gap.
 pub struct Segments {
     pub entries: Vec<(Extent, Segment)>,
+    /// Those of the row blocks.
+    pub block_slots: Vec<Extent>,
     /// The offset of each entry in the template.
     template_offsets: Vec<u64>,
 }
@@ -118,7 +101,7 @@ type Replacements = BTreeMap<u64, (u64, Segment)>;
 
 impl Segments {
     pub fn new(series: &Series, template: &Template, root_uri: &str) -> Result<Self> {
-        let mut segments = Self { entries: Vec::new(), template_offsets: Vec::new() };
+        let mut segments = Self { entries: Vec::new(), block_slots: Vec::new(), template_offsets: Vec::new() };
         let mut offset = MAGIC.len() as u64;
         let copy_bytes =
             |range: Range<u64>| Segment::Constant(template.bytes.slice(range.start as usize..range.end as usize));
@@ -133,7 +116,7 @@ impl Segments {
             segments.append_segment(series, start..end, segment)?;
             offset = end;
         }
-        anyhow::ensure!(offset == template.directory_offset, "the template has an unknown section at offset {offset}");
+        anyhow::ensure!(offset == template.end_offset, "the template has an unknown section at offset {offset}");
         Ok(segments)
     }
 
@@ -142,29 +125,21 @@ impl Segments {
     }
 
     fn append_segment(&mut self, series: &Series, template_range: Range<u64>, segment: Segment) -> Result<()> {
-        let get_page_size = |page: &Segment| match page {
-            Segment::Constant(bytes) => Ok(bytes.len()),
-            Segment::Page(page) => page.compute_max_size(series),
-            _ => unreachable!("the segment is a page"),
-        };
         let length = match &segment {
             Segment::Constant(bytes) => bytes.len(),
-            Segment::Page(_) => get_page_size(&segment)? + MIN_PADDING_BYTES,
-            Segment::PageSet(pages) => {
-                pages.iter().map(get_page_size).sum::<Result<usize>>()?
-                    + pages.len() * MAX_PAGE_LENGTH_BYTES
-                    + CHECKSUM_BYTES
-            }
+            Segment::Page(page) => page.compute_max_size(series)? + MIN_PADDING_BYTES,
+            Segment::Block(block) => block.compute_slot_size(series),
             Segment::Index { index, key_column } => {
                 let key_bytes = series.build_key(series.group_count - 1, 0, &mut KeyBuilder::new()).len();
                 let first_keys =
                     vec![vec![0; (key_bytes + 6).min(MAX_KEY_BYTES)].into(); index.columns[*key_column].pages.len()];
-                encode_section(&shift_index(index, MAX_OFFSET, first_keys))?.len() + CHECKSUM_BYTES
+                encode_page_index(&shift_index(index, MAX_OFFSET, first_keys))?.len() + CHECKSUM_BYTES
             }
             Segment::Filter(_) => (template_range.end - template_range.start) as usize + CHECKSUM_BYTES,
         };
-        self.entries
-            .push((Extent { offset: self.get_end_offset(), length: length as u32, checksum: CRC_RESIDUE }, segment));
+        let slot = Extent { offset: self.get_end_offset(), length: length as u32, checksum: CRC_RESIDUE };
+        self.block_slots.extend(matches!(segment, Segment::Block(_)).then_some(slot));
+        self.entries.push((slot, segment));
         self.template_offsets.push(template_range.start);
         Ok(())
     }
@@ -208,38 +183,17 @@ fn list_replacements(series: &Series, template: &Template, root_uri: &str) -> Re
         }
     }
     let group = template.get_row_group();
-    for extent in [group.page_index].into_iter().chain(group.lookup_index) {
-        let mut index = template.decode_index(extent)?;
-        let build_page = |column, page: &Page| VariablePage::new(series, column, page.get_rows()).map(Segment::Page);
-        for (column, entry) in index.columns.iter_mut().enumerate().filter(|(column, _)| is_variable(*column)) {
-            entry.dictionary = Bytes::new();
-            for page in &entry.pages {
-                replace(page.extent.get_range(), build_page(column, page)?);
-            }
+    let mut index = template.decode_index(group.page_index)?;
+    for (column, entry) in index.columns.iter_mut().enumerate().filter(|(column, _)| is_variable(*column)) {
+        entry.dictionary = Bytes::new();
+        for page in &entry.pages {
+            replace(page.extent.get_range(), Segment::Page(VariablePage::new(series, column, page.get_rows())?));
         }
-        let set_columns: BTreeMap<usize, usize> = index
-            .columns
-            .iter()
-            .enumerate()
-            .filter_map(|(column, entry)| Some((entry.index_in_set?, column)))
-            .collect();
-        for set in &index.page_sets {
-            let bytes = slice_extent(&template.bytes, set.extent);
-            let build_member = |(&index_in_set, &column): (&usize, &usize)| match is_variable(column) {
-                true => build_page(column, set),
-                false => {
-                    let page =
-                        find_page_in_set(&bytes, index_in_set).context("a page set of the template is too short")?;
-                    Ok(Segment::Constant(bytes.slice_ref(page)))
-                }
-            };
-            replace(
-                set.extent.get_range(),
-                Segment::PageSet(set_columns.iter().map(build_member).collect::<Result<_>>()?),
-            );
-        }
-        let key_column = template.directory.get_column_index(HiddenColumn::Key);
-        replace(extent.get_range(), Segment::Index { index, key_column });
+    }
+    let key_column = template.directory.get_column_index(HiddenColumn::Key);
+    replace(group.page_index.get_range(), Segment::Index { index, key_column });
+    for (extent, block) in list_blocks(series, template)? {
+        replace(extent.get_range(), Segment::Block(block));
     }
     if let Some(extent) = group.key_filter {
         replace(extent.get_range(), Segment::Filter(group.filter_layout));

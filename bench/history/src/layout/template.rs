@@ -7,7 +7,7 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
-use waterline_columnar::sections::{Directory, PageIndex, RowGroup, decode_section};
+use waterline_columnar::sections::{Directory, PageIndex, RowBlocks, RowGroup, decode_section};
 use waterline_columnar::{
     DataFile, DataFileWriter, Extent, FileId, PositionDelete, RowLocation, WriterOptions, write_delete_file,
 };
@@ -21,7 +21,8 @@ pub struct Template {
     /// `None` for a delete file.
     pub data_file: Option<DataFile>,
     pub directory: Directory,
-    pub directory_offset: u64,
+    /// The end of the row group, where the block index or the directory starts.
+    pub end_offset: u64,
     pub footer: ParquetMetaData,
 }
 
@@ -35,6 +36,7 @@ impl Template {
                     let options = WriterOptions {
                         row_group_bytes: usize::MAX,
                         page_copy_percent: specification.page_copy_percent,
+                        uses_row_blocks: true,
                         requires_key_filters: *is_rewrite,
                         ..WriterOptions::default()
                     };
@@ -57,12 +59,18 @@ impl Template {
             let group_count = directory.row_groups.len();
             ensure!(group_count == 1, "{} rows took {group_count} row groups, expected 1", info.row_count);
             let footer = ParquetMetaDataReader::new().parse_and_finish(&bytes)?;
-            Ok(Self { bytes, data_file, directory, directory_offset: info.directory.offset, footer })
+            let blocks = directory.row_blocks.iter().flatten().next();
+            let end_offset = blocks.map_or(info.directory.offset, |blocks| blocks.index_pages[0].offset);
+            Ok(Self { bytes, data_file, directory, end_offset, footer })
         })
     }
 
     pub fn get_row_group(&self) -> &RowGroup {
         &self.directory.row_groups[0]
+    }
+
+    pub fn get_row_blocks(&self) -> Option<&RowBlocks> {
+        self.directory.row_blocks.first()?.as_ref()
     }
 
     pub fn decode_index(&self, extent: Extent) -> Result<PageIndex> {
@@ -88,10 +96,8 @@ async fn write_rows(series: &Series, table: &TableDescriptor, mut writer: DataFi
         values.clear();
         for column in columns {
             match column {
-                Column::Integer(get_value) => values.push(Value::Int(get_value(row))),
                 Column::Text(get_value) => values.push(Value::Bytes(get_value(row).as_bytes())),
-                Column::Linear { get_first, step } => values.push(Value::Int(get_first(row) + step * group as i64)),
-                Column::Scattered { get_value, .. } => values.push(Value::Int(get_value(group, row))),
+                _ => values.push(Value::Int(column.get_integer(group, row))),
             };
         }
         writer.append(series.build_key(group, row, &mut key), Lsn::ZERO, values.as_bytes()).await?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parquet::basic::Encoding;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataWriter, RowGroupMetaData};
 use parquet::file::statistics::Statistics as ChunkStatistics;
-use waterline_columnar::sections::{Directory, HiddenColumn, RowGroup, encode_section};
+use waterline_columnar::sections::{Directory, HiddenColumn, RowGroup, encode_directory};
 use waterline_columnar::{ColumnStatistics, Extent, Statistics};
 use waterline_types::{KeyBuilder, Value};
 
@@ -49,17 +49,18 @@ impl Layout {
         Some(targets[group as usize].to_uri(&self.root_uri))
     }
 
-    /// Returns all bytes after the row groups, and the length of the directory, with which they start.
+    /// Returns all bytes after the block index, and the length of the directory, with which they start.
     pub fn encode_trailer(&self, file_index: u64) -> Result<(Vec<u8>, usize)> {
         let directory = Directory {
             columns: self.template.directory.columns.clone(),
             value_column_count: self.template.directory.value_column_count,
             row_groups: self.get_file_groups(file_index).map(|group| self.describe_row_group(group)).collect(),
+            row_blocks: self.get_file_groups(file_index).map(|group| self.describe_row_blocks(group)).collect(),
         };
         let groups = self.get_file_groups(file_index).zip(&directory.row_groups);
         let groups = groups.map(|(group, description)| self.build_footer_group(group, description));
         let footer = ParquetMetaData::new(self.template.footer.file_metadata().clone(), groups.collect::<Result<_>>()?);
-        let mut bytes = encode_section(&directory)?;
+        let mut bytes = encode_directory(&directory)?;
         let directory_bytes = bytes.len();
         ParquetMetaDataWriter::new(&mut bytes, &footer).finish()?;
         Ok((bytes, directory_bytes))
@@ -82,7 +83,7 @@ impl Layout {
             page_index: relocate(template.page_index),
             key_filter: template.key_filter.map(relocate),
             filter_layout: template.filter_layout,
-            lookup_index: template.lookup_index.map(relocate),
+            lookup_index: None,
             decoded_bytes: template.decoded_bytes,
         }
     }

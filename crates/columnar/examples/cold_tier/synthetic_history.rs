@@ -60,7 +60,7 @@ fn build_files(template: &DataFile, index: u64, size_bytes: u64) -> (DataFile, D
         max_key: encode_key(min_id + row_count as i64 - 1),
         statistics: statistics.collect(),
         is_rewrite: false,
-        lookup_bytes: Some(0),
+        lookup_sections: waterline_columnar::LookupSections::RowBlocks { size_bytes: 0, index_bytes: 0 },
         ..template.clone()
     };
     // Dense enough that the compactor leaves the file alone.

@@ -8,14 +8,22 @@ use serde::{Deserialize, Serialize};
 use waterline_types::versions::{decode_payload, deserialize_replacing_list, deserialize_since};
 use waterline_types::{KeyRange, Result, error, varint};
 
+use super::block_index::RowBlocks;
 use super::key_filter::FilterLayout;
 use super::schema::{ColumnFormat, HiddenColumn};
-use crate::{Extent, Statistics};
+use crate::{Extent, FileInfo, Statistics};
 
-const FORMAT_VERSION: u8 = 2;
+/// Only a directory with row blocks has this version, which requires cluster version 6.
+const FORMAT_VERSION: u8 = 3;
+const VERSION_WITHOUT_BLOCKS: u8 = 2;
 
-pub fn encode_section(section: &impl Serialize) -> Result<Vec<u8>> {
-    Ok(postcard::to_extend(section, vec![FORMAT_VERSION])?)
+pub fn encode_page_index(index: &PageIndex) -> Result<Vec<u8>> {
+    Ok(postcard::to_extend(index, vec![VERSION_WITHOUT_BLOCKS])?)
+}
+
+pub fn encode_directory(directory: &Directory) -> Result<Vec<u8>> {
+    let version = if directory.row_blocks.is_empty() { VERSION_WITHOUT_BLOCKS } else { FORMAT_VERSION };
+    Ok(postcard::to_extend(directory, vec![version])?)
 }
 
 pub fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
@@ -31,6 +39,9 @@ pub struct Directory {
     pub columns: Vec<ColumnFormat>,
     pub value_column_count: usize,
     pub row_groups: Vec<RowGroup>,
+    /// Empty, or one for each row group.
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "deserialize_since::<3, _, _>")]
+    pub row_blocks: Vec<Option<RowBlocks>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,12 +57,19 @@ pub struct RowGroup {
     pub key_filter: Option<Extent>,
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub filter_layout: FilterLayout,
-    /// A second page index, of short pages that are mostly stored in row order.
+    /// A second page index, of short pages that are mostly stored in row order. Row blocks replace it.
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub lookup_index: Option<Extent>,
     /// The memory that all columns take as arrays. 0 in version 1.
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub decoded_bytes: u64,
+}
+
+impl RowGroup {
+    /// Returns the decoded size of an average row, which is not 0.
+    pub(crate) fn estimate_row_bytes(&self, file: &FileInfo) -> u64 {
+        (self.decoded_bytes / self.row_count as u64).max(file.size_bytes / file.row_count).max(1)
+    }
 }
 
 impl Directory {
@@ -73,7 +91,8 @@ impl Directory {
 
     pub fn estimate_memory_bytes(&self) -> usize {
         let get_size = |group: &RowGroup| 256 + group.min_key.len() + group.max_key.len() + 24 * self.columns.len();
-        self.row_groups.iter().map(get_size).sum()
+        let block_bytes = self.row_blocks.iter().flatten().map(RowBlocks::estimate_memory_bytes);
+        self.row_groups.iter().map(get_size).chain(block_bytes).sum()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Reads one file for an ordered scan.
 //!
-//! A cursor starts with single pages from the cache and then doubles its reads, so a scan that stops early has read
+//! A cursor starts with row blocks or single pages from the cache and then doubles its reads, so a scan that stops early has read
 //! little and a long one makes few requests. Each read is fetched and decoded by a task of its own.
 
 use std::collections::VecDeque;
@@ -13,14 +13,17 @@ use waterline_types::{Direction, Result};
 
 use super::block::{MAX_BLOCK_BYTES, Output, Selection, remove_rows_through};
 use super::packed_rows::{PackedRows, SortedRows};
+use super::row_blocks::BlockReader;
 use super::row_group::{Access, RowGroupReader};
 use super::scan::{flatten_task_result, may_match};
 use super::spill::MergeBudget;
 use crate::format::directory::Directory;
 use crate::{ColumnRange, DataFile};
 
-/// The number of reads that a cursor makes through the cache, of one key page each.
+/// The number of reads that a cursor makes through the cache, of one key page or a few row blocks each.
 const CACHED_READ_COUNT: usize = 4;
+/// Doubles with each read.
+const FIRST_READ_BLOCK_COUNT: usize = 3;
 const MIN_READ_ROW_COUNT: usize = 32 << 10;
 const MAX_READ_ROW_COUNT: usize = 256 << 10;
 /// Shorter reads let several cores decode one row group.
@@ -55,6 +58,8 @@ pub(super) struct Cursor {
     pub file: Arc<DataFile>,
     /// With the row groups that are not opened yet.
     directory: Option<(Arc<Directory>, Range<usize>)>,
+    group_index: usize,
+    /// `None` until a read needs the pages of row group `group_index`.
     row_group: Option<RowGroupReader>,
     unread_rows: Range<usize>,
     read_count: usize,
@@ -74,6 +79,7 @@ impl Cursor {
             plan,
             file,
             directory: None,
+            group_index: 0,
             row_group: None,
             unread_rows: 0..0,
             read_count: 0,
@@ -118,9 +124,9 @@ impl Cursor {
             if let Some(packed) = self.blocks.next().transpose()? {
                 self.buffer = (!packed.rows.is_empty()).then(|| (Arc::new(packed), 0));
             } else if self.read_count < CACHED_READ_COUNT && !self.plan.is_long {
-                let Some(group) = self.open_unread_rows(Access::Lookup).await? else { break };
                 self.blocks = Box::new(std::iter::empty());
-                self.blocks = self.read_key_page(&group).await?;
+                let Some(blocks) = self.read_through_cache().await? else { break };
+                self.blocks = blocks;
             } else {
                 self.blocks = Box::new(std::iter::empty());
                 self.blocks_permit = None;
@@ -134,6 +140,51 @@ impl Cursor {
         Ok(())
     }
 
+    /// Returns `None` at the end of the file.
+    async fn read_through_cache(&mut self) -> Result<Option<BlockQueue>> {
+        if self.unread_rows.is_empty() && !self.select_next_row_group().await? {
+            return Ok(None);
+        }
+        if self.row_group.is_none()
+            && let Some(blocks) = self.read_row_blocks().await?
+        {
+            return Ok(Some(blocks));
+        }
+        let Some(group) = self.open_unread_rows(Access::Lookup).await? else { return Ok(None) };
+        self.read_key_page(&group).await.map(Some)
+    }
+
+    /// Returns `None` if the next rows are not in row blocks.
+    async fn read_row_blocks(&mut self) -> Result<Option<BlockQueue>> {
+        let CursorPlan { selection, direction, budget, .. } = &*self.plan;
+        let (directory, _) = self.directory.as_ref().expect("a row group is selected");
+        let Some(blocks) = BlockReader::open(&selection.view, &self.file.info, directory, self.group_index) else {
+            return Ok(None);
+        };
+        let block_count = FIRST_READ_BLOCK_COUNT << self.read_count;
+        let _permit = match self.spilled_block_bytes {
+            Some(_) => Some(
+                budget.reserve_read((block_count as u64 * blocks.estimate_block_bytes()).min(MAX_BLOCK_BYTES)).await,
+            ),
+            None => None,
+        };
+        let Some(packed) = blocks.read_range(selection, &mut self.unread_rows, *direction, block_count).await? else {
+            return Ok(None);
+        };
+        self.read_count += 1;
+        self.queue_rows(Some(packed)).map(Some)
+    }
+
+    fn queue_rows(&self, packed: Option<PackedRows>) -> Result<BlockQueue> {
+        let CursorPlan { selection, budget, .. } = &*self.plan;
+        match self.spilled_block_bytes {
+            Some(block_bytes) => {
+                budget.store_blocks(selection.view.get_reader(), packed.into_iter().collect(), block_bytes)
+            }
+            None => Ok(Box::new(packed.into_iter().map(Ok))),
+        }
+    }
+
     async fn read_key_page(&mut self, group: &RowGroupReader) -> Result<BlockQueue> {
         let CursorPlan { selection, direction, ranges, budget, .. } = &*self.plan;
         let _permit = match self.spilled_block_bytes {
@@ -145,11 +196,7 @@ impl Cursor {
             None => None,
         };
         let block = selection.read_key_page(group, &mut self.unread_rows, *direction).await?;
-        let packed = block.map(|block| block.pack_rows(ranges, *direction)).transpose()?;
-        match self.spilled_block_bytes {
-            Some(block_bytes) => budget.store_blocks(&group.reader, packed.into_iter().collect(), block_bytes),
-            None => Ok(Box::new(packed.into_iter().map(Ok))),
-        }
+        self.queue_rows(block.map(|block| block.pack_rows(ranges, *direction)).transpose()?)
     }
 
     /// Starts reading the next rows in the background, until `prefetch_count` reads are in flight, the file ends or the
@@ -191,10 +238,17 @@ impl Cursor {
 
     /// Counts a read, and returns the row group of `unread_rows`, which is then not empty.
     async fn open_unread_rows(&mut self, access: Access) -> Result<Option<RowGroupReader>> {
-        while self.unread_rows.is_empty() {
-            if !self.open_next_row_group(access).await? {
+        while self.unread_rows.is_empty() || self.row_group.is_none() {
+            if self.unread_rows.is_empty() && !self.select_next_row_group().await? {
                 return Ok(None);
             }
+            let (Selection { view, key_range, .. }, (directory, _)) =
+                (&*self.plan.selection, self.directory.as_ref().expect("a row group is selected"));
+            let group =
+                RowGroupReader::open(view.get_reader(), &self.file.info, directory, self.group_index, access).await?;
+            let rows = group.find_candidate_rows(key_range);
+            self.unread_rows = rows.start.max(self.unread_rows.start)..rows.end.min(self.unread_rows.end);
+            self.row_group = Some(group);
         }
         self.read_count += 1;
         let group = self.row_group.as_mut().expect("a row group is open");
@@ -202,7 +256,8 @@ impl Cursor {
         Ok(Some(group.clone()))
     }
 
-    async fn open_next_row_group(&mut self, access: Access) -> Result<bool> {
+    /// Returns false at the end of the file. Otherwise `unread_rows` is not empty.
+    async fn select_next_row_group(&mut self) -> Result<bool> {
         let (reader, range) = (self.plan.selection.view.get_reader(), &self.plan.selection.key_range);
         let (directory, group_indexes) = match &mut self.directory {
             Some(opened) => opened,
@@ -221,9 +276,10 @@ impl Cursor {
             Direction::Backward => group_indexes.rfind(is_needed),
         };
         let Some(group_index) = next_index else { return Ok(false) };
-        let group = RowGroupReader::open(reader, &self.file.info, directory, group_index, access).await?;
-        self.unread_rows = group.find_candidate_rows(range);
-        self.row_group = Some(group);
+        let blocks = BlockReader::open(&self.plan.selection.view, &self.file.info, directory, group_index);
+        let rows = blocks.map(|blocks| blocks.find_candidate_rows(range)).filter(|rows| !rows.is_empty());
+        self.unread_rows = rows.unwrap_or(0..directory.row_groups[group_index].row_count);
+        (self.group_index, self.row_group) = (group_index, None);
         Ok(true)
     }
 }

@@ -5,7 +5,7 @@
 //! therefore has no index, no format of its own and no sync, and it survives a restart.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
@@ -14,12 +14,13 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
+use rustix::io::{ReadWriteFlags, preadv2};
 use waterline_types::TableId;
 
 use crate::FileId;
 use crate::manifest::Manifest;
 
-const FILE_SYSTEM_BLOCK_BYTES: u64 = 4096;
+pub(super) const FILE_SYSTEM_BLOCK_BYTES: u64 = 4096;
 /// An eviction frees this share of the capacity, so that evictions are rare.
 const EVICTION_DIVISOR: u64 = 16;
 /// The pages of a table that exceeds the capacity by more would be written far more often than they are hit.
@@ -29,7 +30,7 @@ const MAX_TABLE_TO_CAPACITY_RATIO: u64 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Content {
     Pages,
-    /// What every read of a file needs: directories, page indexes, key filters and deletes.
+    /// What every read of a file needs: directories, block and page indexes, key filters and deletes.
     Indexes,
 }
 
@@ -51,6 +52,8 @@ struct State {
     files: HashMap<LocalFile, Usage>,
     used_bytes: u64,
     oversized_tables: HashSet<TableId>,
+    /// Their indexes are not evicted.
+    pinned_files: HashSet<FileId>,
 }
 
 impl State {
@@ -99,6 +102,27 @@ impl DiskCache {
         self.state.lock().used_bytes
     }
 
+    pub fn get_capacity(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    pub fn pin_indexes(&self, file: FileId) {
+        self.state.lock().pinned_files.insert(file);
+    }
+
+    pub fn unpin_indexes(&self, file: FileId) {
+        self.state.lock().pinned_files.remove(&file);
+    }
+
+    /// Like [`Self::read_range`] for pinned indexes, if the kernel has the bytes in memory.
+    pub fn try_read_pinned_range(&self, file: FileId, range: Range<u64>) -> Option<Bytes> {
+        self.state.lock().pinned_files.get(&file)?;
+        let (image, mut buffer) =
+            (File::open(self.get_path((file, Content::Indexes))).ok()?, vec![0; (range.end - range.start) as usize]);
+        let length = preadv2(image, &mut [IoSliceMut::new(&mut buffer)], range.start, ReadWriteFlags::NOWAIT).ok()?;
+        (length == buffer.len()).then(|| buffer.into())
+    }
+
     pub fn admits_pages_of(&self, table: TableId) -> bool {
         !self.state.lock().oversized_tables.contains(&table)
     }
@@ -139,6 +163,9 @@ impl DiskCache {
         let is_free = |size_bytes: u64| self.state.lock().used_bytes + size_bytes <= self.capacity_bytes;
         if !is_free(size_bytes) && size_bytes <= self.capacity_bytes {
             let mut files = self.list_files(|(_, own_content)| own_content <= content);
+            let state = self.state.lock();
+            files.retain(|((id, own_content), _)| *own_content == Content::Pages || !state.pinned_files.contains(id));
+            drop(state);
             files.sort_unstable_by_key(|&((_, own_content), last_use_time)| (own_content, last_use_time));
             let target_bytes = size_bytes + self.capacity_bytes / EVICTION_DIVISOR;
             files.into_iter().take_while(|_| !is_free(target_bytes)).for_each(|(file, _)| self.remove_file(file));

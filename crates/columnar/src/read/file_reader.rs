@@ -21,8 +21,10 @@ use waterline_types::{Result, ShardId, ShardSet, error};
 
 use super::disk_cache::{Content, DiskCache};
 use super::partition_prefetch::ReadSequences;
+use super::preload::PreloadedFiles;
 use crate::bucket::{DEFAULT_LIMITS, JOB_LIMITS, SCAN_LIMITS, open_with_limits, wait_while_store_answers};
 use crate::format::directory::{Directory, PageId, PageIndex, decode_section};
+use crate::format::row_block::is_frame_intact;
 use crate::manifest::Manifest;
 use crate::{Extent, FileId, FileInfo, FileKind, FileName, MAX_WHOLE_FILE_BYTES, convert_store_error};
 
@@ -45,6 +47,11 @@ tokio::task_local! {
 
 /// A file and the offset of a section or page in it. Offset 0 stands for the whole file.
 type CacheKey = (FileId, u64);
+
+/// Returns whether the bytes are those of the extent of the file.
+type Verifier = fn(FileId, Extent, &[u8]) -> bool;
+const EXTENT_VERIFIER: Verifier = |_, extent, bytes| crc32c::crc32c(bytes) == extent.checksum;
+const FRAME_VERIFIER: Verifier = |file, extent, bytes| is_frame_intact(bytes, file, extent.offset);
 
 /// The offset of a page names its stored bytes, so a decoded page takes one of the offsets inside them.
 fn get_decoded_page_key(file: &FileInfo, index: &PageIndex, (column, page): PageId) -> CacheKey {
@@ -107,8 +114,9 @@ struct Shared {
     fetched_bytes: AtomicU64,
     /// Directories, page indexes, filters and key pages. They have their own budget so that pages cannot evict them.
     index_cache: EntryCache,
-    /// Decoded pages and small files.
+    /// Decoded pages, row blocks and small files.
     page_cache: EntryCache,
+    preloaded_files: PreloadedFiles,
     /// When and why the last load of an entry failed.
     failed_loads: Cache<CacheKey, (Instant, waterline_types::Error)>,
     next_sweep_time: Mutex<Instant>,
@@ -135,6 +143,7 @@ impl FileReader {
             fetched_bytes: AtomicU64::new(0),
             index_cache: build_cache(cache_bytes / 3),
             page_cache: build_cache(cache_bytes - cache_bytes / 3),
+            preloaded_files: PreloadedFiles::default(),
             failed_loads: Cache::new(MAX_CONCURRENT_REQUESTS),
             next_sweep_time: Mutex::new(Instant::now()),
             fetches_whole_packs: false,
@@ -184,6 +193,19 @@ impl FileReader {
 
     pub(crate) fn get_disk_cache(&self) -> Option<&Arc<DiskCache>> {
         self.0.disk_cache.as_ref()
+    }
+
+    pub(super) fn get_preloaded_files(&self) -> &PreloadedFiles {
+        &self.0.preloaded_files
+    }
+
+    pub(super) fn get_max_page_cache_capacity(&self) -> u64 {
+        self.0.cache_bytes - self.0.cache_bytes / 3
+    }
+
+    /// Replaces the previous reservation.
+    pub(super) fn reserve_page_cache_bytes(&self, size_bytes: u64) {
+        self.0.page_cache.set_capacity(self.get_max_page_cache_capacity().saturating_sub(size_bytes));
     }
 
     pub(super) fn get_read_sequences(&self) -> &ReadSequences {
@@ -274,6 +296,9 @@ impl FileReader {
     }
 
     pub(super) async fn load_directory(&self, file: &FileInfo) -> Result<Arc<Directory>> {
+        if let Some(directory) = self.0.preloaded_files.get_directory(file.name.id) {
+            return Ok(directory);
+        }
         let decode = |bytes: Bytes| Ok(CacheEntry::Directory(Arc::new(decode_section(&bytes)?)));
         match self.load_section(file, file.directory, decode).await? {
             CacheEntry::Directory(directory) => Ok(directory),
@@ -326,6 +351,9 @@ impl FileReader {
     }
 
     pub(super) fn get_cached_directory(&self, file: &FileInfo) -> Option<Arc<Directory>> {
+        if let Some(directory) = self.0.preloaded_files.get_directory(file.name.id) {
+            return Some(directory);
+        }
         let CacheEntry::Directory(directory) = self.get_cached_section(file, file.directory)? else { return None };
         Some(directory)
     }
@@ -371,15 +399,69 @@ impl FileReader {
 
     /// Like [`Self::fetch_extents`], through the cache.
     pub(super) async fn load_stored_pages(&self, file: &FileInfo, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let fetch_pages = |missing: Vec<Extent>| async move {
+            match self.caches_scans() {
+                true => self.load_extents(file, &missing, Content::Pages).boxed().await,
+                false => self.fetch_extents(file, &missing).await,
+            }
+        };
+        self.load_through_page_cache(file, extents, fetch_pages).await
+    }
+
+    /// Returns a page of the block index, from the local disk if it is preloaded.
+    pub(super) async fn load_index_page(&self, file: &FileInfo, extent: Extent) -> Result<Bytes> {
+        let frame =
+            self.get_disk_cache().and_then(|cache| cache.try_read_pinned_range(file.name.id, extent.get_range()));
+        match frame.filter(|frame| FRAME_VERIFIER(file.name.id, extent, frame)) {
+            Some(frame) => Ok(frame),
+            None => self.load_frame(file, extent, Content::Indexes).boxed().await,
+        }
+    }
+
+    /// Returns the frames of the row blocks `extents`, which must ascend. Concurrent reads of one block share a request.
+    pub(super) async fn load_blocks(&self, file: &FileInfo, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        if let &[extent] = extents {
+            return Ok(vec![self.load_frame(file, extent, Content::Pages).await?]);
+        }
+        let fetch_blocks = |missing: Vec<Extent>| async move { self.load_frames(file, &missing, Content::Pages).await };
+        self.load_through_page_cache(file, extents, fetch_blocks).boxed().await
+    }
+
+    async fn load_frame(&self, file: &FileInfo, extent: Extent, content: Content) -> Result<Bytes> {
+        let cache = if content == Content::Indexes { &self.0.index_cache } else { &self.0.page_cache };
+        let key = (file.name.id, extent.offset);
+        let entry = match cache.get(&key) {
+            Some(entry) => entry,
+            None => {
+                let load = async {
+                    let frames = self.load_frames(file, &[extent], content).await?;
+                    Ok(CacheEntry::Bytes(Bytes::copy_from_slice(&frames[0])))
+                };
+                self.share_load(file, cache, key, load).boxed().await?
+            }
+        };
+        let CacheEntry::Bytes(frame) = entry else { unreachable!("the offset of a frame names its bytes") };
+        Ok(frame)
+    }
+
+    async fn load_frames(&self, file: &FileInfo, extents: &[Extent], content: Content) -> Result<Vec<Bytes>> {
+        if content == Content::Pages {
+            metrics::counter!("waterline_column_page_misses_total").increment(extents.len() as u64);
+        }
+        self.load_verified_extents(file, extents, content, FRAME_VERIFIER).await
+    }
+
+    /// `fetch_missing` receives the extents that are not cached, if there are any.
+    async fn load_through_page_cache<F: Future<Output = Result<Vec<Bytes>>>>(
+        &self,
+        file: &FileInfo,
+        extents: &[Extent],
+        fetch_missing: impl FnOnce(Vec<Extent>) -> F,
+    ) -> Result<Vec<Bytes>> {
         let get_key = |extent: &Extent| (file.name.id, extent.offset);
         let entries: Vec<_> = extents.iter().map(|extent| (extent, self.0.page_cache.get(&get_key(extent)))).collect();
         let missing: Vec<_> = entries.iter().filter(|(_, entry)| entry.is_none()).map(|(extent, _)| **extent).collect();
-        let fetched = if self.caches_scans() && !missing.is_empty() {
-            self.load_extents(file, &missing, Content::Pages).boxed().await
-        } else {
-            self.fetch_extents(file, &missing).await
-        };
-        let mut fetched = fetched?.into_iter();
+        let mut fetched = if missing.is_empty() { Vec::new() } else { fetch_missing(missing).await? }.into_iter();
         let get_bytes = |(extent, entry)| match entry {
             Some(CacheEntry::Bytes(bytes)) => bytes,
             Some(_) => unreachable!("the offset of a page names its stored bytes"),
@@ -399,21 +481,34 @@ impl FileReader {
         extents: &[Extent],
         content: Content,
     ) -> Result<Vec<Bytes>> {
+        self.load_verified_extents(file, extents, content, EXTENT_VERIFIER).await
+    }
+
+    async fn load_verified_extents(
+        &self,
+        file: &FileInfo,
+        extents: &[Extent],
+        content: Content,
+        is_intact: Verifier,
+    ) -> Result<Vec<Bytes>> {
         let is_delete_file = file.name.kind == FileKind::Delete;
         let content = if is_delete_file { Content::Indexes } else { content };
         let min_file_bytes = if is_delete_file { *MIRRORED_DELETE_BYTES.start() } else { MAX_WHOLE_FILE_BYTES };
         let Some(cache) = self.get_disk_cache().filter(|cache| {
             file.size_bytes > min_file_bytes && (content == Content::Indexes || cache.admits_pages_of(file.name.table))
         }) else {
-            return self.fetch_extents(file, extents).await;
+            return self.verify_extents(
+                file,
+                extents,
+                &self.fetch_parts(file, extents, false).boxed().await?,
+                is_intact,
+            );
         };
         let local_file = (file.name.id, content);
         if cache.contains_file(local_file) {
             let cache = cache.clone();
             let read_extent = move |extent: Extent| {
-                cache
-                    .read_range(local_file, extent.get_range())
-                    .filter(|bytes| crc32c::crc32c(bytes) == extent.checksum)
+                cache.read_range(local_file, extent.get_range()).filter(|bytes| is_intact(local_file.0, extent, bytes))
             };
             let reads = Vec::from(extents).into_iter().map(read_extent);
             if let Ok(Some(buffers)) = tokio::task::spawn_blocking(|| reads.collect()).await {
@@ -423,7 +518,7 @@ impl FileReader {
         }
         let is_mirrored = is_delete_file && MIRRORED_DELETE_BYTES.contains(&file.size_bytes);
         let parts = self.fetch_parts(file, extents, is_mirrored).boxed().await?;
-        let buffers = self.extract_extents(file, extents, &parts)?;
+        let buffers = self.verify_extents(file, extents, &parts, is_intact)?;
         self.store_on_disk(file, content, parts).await;
         Ok(buffers)
     }
@@ -464,11 +559,21 @@ impl FileReader {
         extents: &[Extent],
         parts: &[(u64, Bytes)],
     ) -> Result<Vec<Bytes>> {
+        self.verify_extents(file, extents, parts, EXTENT_VERIFIER)
+    }
+
+    fn verify_extents(
+        &self,
+        file: &FileInfo,
+        extents: &[Extent],
+        parts: &[(u64, Bytes)],
+        is_intact: Verifier,
+    ) -> Result<Vec<Bytes>> {
         let extract = |extent: &Extent| {
             let (offset, buffer) = &parts[parts.partition_point(|(offset, _)| *offset <= extent.offset) - 1];
             let start = (extent.offset - offset) as usize;
             match buffer.get(start..start + extent.length as usize) {
-                Some(bytes) if crc32c::crc32c(bytes) == extent.checksum => Ok(buffer.slice_ref(bytes)),
+                Some(bytes) if is_intact(file.name.id, *extent, bytes) => Ok(buffer.slice_ref(bytes)),
                 _ => Err(self.report_checksum_mismatch(file, extent.get_range())),
             }
         };

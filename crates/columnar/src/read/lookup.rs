@@ -6,6 +6,7 @@
 //!
 //! Files of rewritten rows span the whole key range, and in a long history each takes a request to rule out. Most old
 //! rows were never rewritten, so a read of rows leaves those files for last, unless a local filter has the key.
+//! If the original file has few deletes, the filters are not probed first: they would cost more requests than they save.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -20,12 +21,13 @@ use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, Value};
 use super::View;
 use super::filter_probes::StoredFilter;
 use super::partition_prefetch::spawn_prefetches;
+use super::row_blocks::{BlockReader, KeySearch};
 use super::row_group::{Access, DecodedPages, RowGroupReader, find_key};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
 use crate::format::directory::{Directory, PageId, RowGroup};
 use crate::format::key_filter::{FilterLayout, MAX_WHOLE_FILTER_BYTES};
 use crate::format::schema::HiddenColumn;
-use crate::{DataFile, FileId, Projection, RowLocation, TableFiles};
+use crate::{DataFile, FileId, LookupSections, Projection, RowLocation, TableFiles};
 
 const MAX_CONCURRENT_FILES: usize = 128;
 const MAX_CONCURRENT_ROW_GROUPS: usize = 16;
@@ -33,6 +35,10 @@ const MAX_CONCURRENT_ROW_GROUPS: usize = 16;
 const MAX_KEY_PAGES_PER_ROUND: usize = 32;
 /// More keys of one row group are located in its contiguous key pages.
 const MAX_SPARSE_PROBE_COUNT: usize = 16;
+/// Bounds the row blocks that the search of one row group holds.
+const MAX_BLOCK_PROBES_PER_ROUND: usize = 256;
+/// A file has few deletes if they are at most this fraction of its rows. Eight filters have as many false positives.
+const FEW_DELETES_DIVISOR: u64 = 25;
 
 pub type ReserveMemory<'a> = &'a (dyn Fn(usize) -> Result<()> + Sync);
 const NO_RESERVATION: ReserveMemory<'static> = &|_| Ok(());
@@ -165,7 +171,9 @@ impl View {
         let mut matches = vec![None; keys.len()];
         let Some(files) = self.get_table_files(table) else { return Ok(matches) };
         self.get_reader().add_probed_shards(keys.iter().map(|(key, _)| &key[..]));
-        let [mut smaller_files, mut largest_files, mut rewrite_files] = <[ProbesByFile; 3]>::default();
+        let [mut smaller_files, mut largest_files, mut rewrite_files, mut deferred_files] =
+            <[ProbesByFile; 4]>::default();
+        let mut last_original: Option<(FileId, bool)> = None;
         let mut candidates: Vec<&DataFile> = Vec::new();
         for (index, &(key, known_lsn)) in keys.iter().enumerate() {
             files.visit_files_containing(key, |file| {
@@ -174,10 +182,13 @@ impl View {
                 }
             });
             let probe = Probe { index, key, known_lsn };
-            if purpose == Purpose::Rows && candidates.iter().any(|file| !file.is_rewrite) {
-                candidates
-                    .extract_if(.., |file| file.is_rewrite)
-                    .for_each(|file| add_probe(&mut rewrite_files, file, probe));
+            let original = candidates.iter().filter(|file| !file.is_rewrite).max_by_key(|file| file.info.row_count);
+            if let Some(original) = original.filter(|_| purpose == Purpose::Rows) {
+                last_original.take_if(|(id, _)| *id != original.get_id());
+                let (_, is_read_first) =
+                    *last_original.get_or_insert_with(|| (original.get_id(), is_read_before_rewrites(original, files)));
+                let target = if is_read_first { &mut deferred_files } else { &mut rewrite_files };
+                candidates.extract_if(.., |file| file.is_rewrite).for_each(|file| add_probe(target, file, probe));
             }
             let largest_id = candidates.iter().max_by_key(|file| file.info.row_count).map(|file| file.get_id());
             for file in candidates.drain(..) {
@@ -189,10 +200,10 @@ impl View {
             }
         }
         let search = Search { view: self, purpose, expects_absence: true, reserve_memory };
-        let mut deferred_files = ProbesByFile::default();
         if !rewrite_files.is_empty() {
-            deferred_files =
-                Box::pin(search.schedule_rewrite_files(rewrite_files, &mut smaller_files, &mut largest_files)).await?;
+            let (smaller_files, largest_files) = (&mut smaller_files, &mut largest_files);
+            Box::pin(search.schedule_rewrite_files(rewrite_files, smaller_files, largest_files, &mut deferred_files))
+                .await?;
         }
         let largest_search = Search { expects_absence: purpose == Purpose::Existence, ..search };
         let mut smaller_search = pin!(search.search_files(smaller_files));
@@ -230,28 +241,28 @@ impl View {
 
 impl Search<'_> {
     /// Adds each key that a file of rewrites probably contains to `smaller_files`, and defers its search of the largest
-    /// file. Returns the deferred searches.
+    /// file.
     async fn schedule_rewrite_files<'a>(
         self,
         rewrite_files: ProbesByFile<'a>,
         smaller_files: &mut ProbesByFile<'a>,
         largest_files: &mut ProbesByFile<'a>,
-    ) -> Result<ProbesByFile<'a>> {
+        deferred_files: &mut ProbesByFile<'a>,
+    ) -> Result<()> {
         let (files, classifications): (Vec<_>, Vec<_>) =
             rewrite_files.into_values().map(|(file, probes)| (file, self.classify_probes(file, probes))).unzip();
-        let mut deferred_files = ProbesByFile::default();
         let mut rewritten_indexes = foldhash::HashSet::default();
         for (file, [probable, possible]) in files.into_iter().zip(try_join_all(classifications).await?) {
             rewritten_indexes.extend(probable.iter().map(|probe| probe.index));
             probable.into_iter().for_each(|probe| add_probe(smaller_files, file, probe));
-            possible.into_iter().for_each(|probe| add_probe(&mut deferred_files, file, probe));
+            possible.into_iter().for_each(|probe| add_probe(deferred_files, file, probe));
         }
         largest_files.retain(|_, (file, probes)| {
             let rewritten_probes = probes.extract_if(.., |probe| rewritten_indexes.contains(&probe.index));
-            rewritten_probes.for_each(|probe| add_probe(&mut deferred_files, file, probe));
+            rewritten_probes.for_each(|probe| add_probe(deferred_files, file, probe));
             !probes.is_empty()
         });
-        Ok(deferred_files)
+        Ok(())
     }
 
     async fn search_files(self, files: ProbesByFile<'_>) -> Result<Matches> {
@@ -329,8 +340,7 @@ impl Search<'_> {
         group_index: usize,
         probes: &[Probe<'_>],
     ) -> Result<Matches> {
-        let reader = self.view.get_reader();
-        let (probes, is_filtered) = self.filter_probes(file, &directory.row_groups[group_index], probes).await?;
+        let (mut probes, is_filtered) = self.filter_probes(file, &directory.row_groups[group_index], probes).await?;
         // A key that passes a filter is nearly always there.
         self.expects_absence &= !is_filtered || self.purpose == Purpose::Existence;
         if probes.is_empty() {
@@ -341,13 +351,58 @@ impl Search<'_> {
             Purpose::Locations if probes.len() <= MAX_SPARSE_PROBE_COUNT => Access::Lookup,
             _ => Access::Scan,
         };
-        let group = RowGroupReader::open(reader, &file.info, directory, group_index, access).await?;
-        let key_pages: Vec<_> = split_probes(&probes, &group.page_index.first_keys, |key| key).collect();
         let mut matches = Vec::new();
+        if let Some(blocks) = BlockReader::open(self.view, &file.info, directory, group_index)
+            && access == Access::Lookup
+        {
+            let row_bytes = directory.row_groups[group_index].estimate_row_bytes(&file.info) as usize;
+            probes = self.search_blocks(blocks, file.get_id(), row_bytes, &probes, &mut matches).await?;
+            if probes.is_empty() {
+                return Ok(matches);
+            }
+        }
+        let group =
+            Box::pin(RowGroupReader::open(self.view.get_reader(), &file.info, directory, group_index, access)).await?;
+        let key_pages: Vec<_> = split_probes(&probes, &group.page_index.first_keys, |key| key).collect();
         for chunk in key_pages.chunks(MAX_KEY_PAGES_PER_ROUND) {
             matches.append(&mut Box::pin(self.search_key_pages(&group, chunk)).await?);
         }
         Ok(matches)
+    }
+
+    /// Returns the probes whose blocks are omitted.
+    async fn search_blocks<'key>(
+        self,
+        blocks: BlockReader<'_>,
+        file: FileId,
+        row_bytes: usize,
+        probes: &[Probe<'key>],
+        matches: &mut Matches,
+    ) -> Result<Vec<Probe<'key>>> {
+        let mut remaining_probes = Vec::new();
+        for probes in probes.chunks(MAX_BLOCK_PROBES_PER_ROUND) {
+            if !self.expects_absence {
+                (self.reserve_memory)(probes.len() * row_bytes)?;
+            }
+            let (keys, match_count) = (Vec::from_iter(probes.iter().map(|probe| probe.key)), matches.len());
+            for (probe, result) in probes.iter().zip(blocks.search_keys(&keys, self.purpose == Purpose::Rows).await?) {
+                match result {
+                    KeySearch::Found { lsn, position, row } if self.accepts_lsn(probe, lsn) => {
+                        matches.push((probe.index, Match { lsn, location: RowLocation { file, position }, row }));
+                    }
+                    KeySearch::Unknown => remaining_probes.push(*probe),
+                    _ => {}
+                }
+            }
+            if self.expects_absence {
+                (self.reserve_memory)((matches.len() - match_count) * row_bytes)?;
+            }
+        }
+        Ok(remaining_probes)
+    }
+
+    fn accepts_lsn(self, probe: &Probe<'_>, lsn: Lsn) -> bool {
+        lsn <= self.view.get_lsn() && probe.known_lsn.is_none_or(|known_lsn| known_lsn == lsn)
     }
 
     async fn search_key_pages(
@@ -430,7 +485,7 @@ impl Search<'_> {
             };
             // The file of a bulk job stores LSN 0.
             let lsn = Lsn(lsn as u64).max(group.file.min_lsn);
-            if lsn > self.view.get_lsn() || probe.known_lsn.is_some_and(|known_lsn| known_lsn != lsn) {
+            if !self.accepts_lsn(probe, lsn) {
                 continue;
             }
             buffer.clear();
@@ -444,6 +499,12 @@ impl Search<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns whether a row of `file` takes one request, and has rarely been rewritten.
+fn is_read_before_rewrites(file: &DataFile, files: &TableFiles) -> bool {
+    matches!(file.lookup_sections, LookupSections::RowBlocks { index_bytes: 1.., .. })
+        && files.get_delete_count(file.get_id()) <= file.info.row_count / FEW_DELETES_DIVISOR
 }
 
 fn add_probe<'a>(files: &mut ProbesByFile<'a>, file: &'a DataFile, probe: Probe<'a>) {

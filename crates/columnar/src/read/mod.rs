@@ -3,6 +3,7 @@
 mod block;
 mod changed_keys;
 mod cursor;
+mod delete_set;
 mod deletes;
 pub(crate) mod disk_cache;
 mod file_reader;
@@ -15,6 +16,8 @@ mod lookup;
 mod ordered_scan;
 mod packed_rows;
 mod partition_prefetch;
+mod preload;
+mod row_blocks;
 mod row_group;
 mod scan;
 mod spill;

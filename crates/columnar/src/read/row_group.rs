@@ -127,10 +127,8 @@ impl RowGroupReader {
         1 << (size_bytes / self.estimate_row_bytes()).max(1).ilog2()
     }
 
-    /// Returns the decoded size of an average row, which is not 0.
     pub fn estimate_row_bytes(&self) -> u64 {
-        let group = self.get_row_group();
-        (group.decoded_bytes / group.row_count as u64).max(self.file.size_bytes / self.file.row_count).max(1)
+        self.get_row_group().estimate_row_bytes(&self.file)
     }
 
     /// Returns the first of `rows` in `direction`: at most `max_row_count`, a power of two, and about `max_bytes` of

@@ -16,11 +16,14 @@ use super::chunk::Chunk;
 use super::encodings::{choose_properties, shorten_pages};
 use super::large_values::{compute_large_value_statistics, create_large_value_writers};
 use super::page_copies::{choose_copied_columns, choose_page_row_count, write_copies};
-use crate::format::directory::{ColumnPages, Directory, Page, PageIndex, RowGroup, encode_section};
+use super::row_blocks::{BlockWriter, choose_block_row_count};
+use crate::format::directory::{
+    ColumnPages, Directory, Page, PageIndex, RowGroup, encode_directory, encode_page_index,
+};
 use crate::format::key_filter::{FilterLayout, build_filter, get_filter_size};
 use crate::format::schema::{FileSchema, HiddenColumn, build_parquet_schema};
 use crate::statistics::ColumnSummary;
-use crate::{DataFile, Extent, FileInfo, FileKind, FileName, MAX_WHOLE_FILE_BYTES};
+use crate::{DataFile, Extent, FileInfo, FileKind, FileName, LookupSections, MAX_WHOLE_FILE_BYTES};
 
 type Result<T> = std::result::Result<T, ParquetError>;
 
@@ -55,6 +58,7 @@ pub(super) struct FileEncoder {
     min_lsn: Lsn,
     max_lsn: Lsn,
     lookup_bytes: u64,
+    block_writer: Option<BlockWriter>,
     /// Of the bytes that `take_bytes` has returned.
     checksum: u32,
 }
@@ -67,8 +71,10 @@ impl FileEncoder {
             SerializedFileWriter::new(Vec::new(), build_parquet_schema(schema.iter_parquet_columns())?, properties)?;
         let fields: Vec<_> = schema.iter_parquet_columns().map(|column| column.to_arrow_field()).collect();
         let arrow_schema = Arc::new(Schema::new(fields));
+        let has_row_blocks = options.uses_row_blocks && options.page_copy_percent > 0 && name.kind == FileKind::Data;
         Ok(Self {
             name,
+            block_writer: has_row_blocks.then(|| BlockWriter::new(name.id)),
             writer_factory: ArrowRowGroupWriterFactory::try_new(&writer, arrow_schema.clone())?,
             summaries: vec![ColumnSummary::default(); schema.value_column_count],
             schema,
@@ -141,12 +147,23 @@ impl FileEncoder {
         if self.open_row_group.row_count > 0 {
             self.close_row_group()?;
         }
+        let (lookup_sections, row_blocks) = match self.block_writer.take() {
+            Some(block_writer) => {
+                let (index, row_blocks) = block_writer.finish(self.writer.bytes_written() as u64);
+                self.writer.write_all(&index)?;
+                let index_bytes = index.len() as u64;
+                (LookupSections::RowBlocks { size_bytes: self.lookup_bytes + index_bytes, index_bytes }, row_blocks)
+            }
+            None if self.options.page_copy_percent == 0 => (LookupSections::None, Vec::new()),
+            None => (LookupSections::PageCopies { size_bytes: self.lookup_bytes }, Vec::new()),
+        };
         let directory = Directory {
+            row_blocks,
             columns: self.schema.columns.iter().map(|column| column.format).collect(),
             value_column_count: self.schema.value_column_count,
             row_groups: std::mem::take(&mut self.row_groups),
         };
-        let directory_extent = self.write_section(&directory)?;
+        let directory_extent = self.write_section(encode_directory(&directory))?;
         self.writer.finish()?;
         let last_bytes = self.take_bytes();
         let (first_group, last_group) =
@@ -168,7 +185,7 @@ impl FileEncoder {
             has_exceptional_values: directory.row_groups.iter().any(|group| group.has_exceptional_values),
             level: 0,
             is_rewrite: false,
-            lookup_bytes: (self.options.page_copy_percent > 0).then_some(self.lookup_bytes),
+            lookup_sections,
             iceberg_columns: None,
         };
         Ok((file, last_bytes))
@@ -183,8 +200,16 @@ impl FileEncoder {
             let metadata = &mut chunks[*index].description.metadata;
             *metadata = metadata.clone().into_builder().set_statistics(statistics.clone()).build()?;
         }
-        let copies = self.encode_page_copies(&mut chunks[..self.schema.columns.len()], &group)?;
+        let stored_bytes = chunks[..self.schema.columns.len()].iter().map(|chunk| chunk.bytes.len()).sum();
+        let is_small_file = ((self.writer.bytes_written() + stored_bytes) as u64) < MAX_WHOLE_FILE_BYTES / 2;
+        let is_copied = self.options.page_copy_percent > 0 && !is_small_file && group.large_value_statistics.is_empty();
+        let copies = match is_copied && self.block_writer.is_none() {
+            true => self.encode_page_copies(&mut chunks[..self.schema.columns.len()], &group, stored_bytes)?,
+            false => Vec::new(),
+        };
         let columns = self.write_chunks(&chunks)?;
+        let block_row_count = choose_block_row_count(group.row_count, stored_bytes, group.decoded_bytes);
+        self.write_row_blocks(&chunks, &group, block_row_count.filter(|_| is_copied))?;
         let lookup_index =
             if copies.is_empty() { None } else { Some(self.write_lookup_sections(&group, &columns, &copies)?) };
         let page_index = self.write_page_index(&group, columns, Vec::new())?;
@@ -213,14 +238,33 @@ impl FileEncoder {
         Ok(())
     }
 
+    fn write_row_blocks(
+        &mut self,
+        chunks: &[Chunk],
+        group: &OpenRowGroup,
+        block_row_count: Option<usize>,
+    ) -> Result<()> {
+        let Some(block_writer) = &mut self.block_writer else { return Ok(()) };
+        let offset = self.writer.bytes_written() as u64;
+        let write_bytes = |bytes: &[u8]| Ok(self.writer.write_all(bytes)?);
+        match block_row_count {
+            Some(count) => {
+                block_writer.write_row_group(&self.schema, chunks, &group.keys, count, offset, write_bytes)?
+            }
+            None => block_writer.skip_row_group(),
+        }
+        self.lookup_bytes += self.writer.bytes_written() as u64 - offset;
+        Ok(())
+    }
+
     /// Encodes every column again, in short pages. Returns the copies with their column indexes. The other results
     /// replace their `chunks`.
-    fn encode_page_copies(&self, chunks: &mut [Chunk], group: &OpenRowGroup) -> Result<Vec<(usize, Chunk)>> {
-        let stored_bytes = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
-        let is_small_file = ((self.writer.bytes_written() + stored_bytes) as u64) < MAX_WHOLE_FILE_BYTES / 2;
-        if self.options.page_copy_percent == 0 || is_small_file || !group.large_value_statistics.is_empty() {
-            return Ok(Vec::new());
-        }
+    fn encode_page_copies(
+        &self,
+        chunks: &mut [Chunk],
+        group: &OpenRowGroup,
+        stored_bytes: usize,
+    ) -> Result<Vec<(usize, Chunk)>> {
         let page_row_count = choose_page_row_count(group.row_count, stored_bytes, group.decoded_bytes);
         let properties = Arc::new(shorten_pages(self.writer.properties(), &self.schema, page_row_count));
         let file =
@@ -284,7 +328,7 @@ impl FileEncoder {
     ) -> Result<Extent> {
         let first_keys =
             select_first_keys(&group.keys, &columns[self.schema.get_column_index(HiddenColumn::Key)].pages);
-        self.write_section(&PageIndex { columns, first_keys, page_sets })
+        self.write_section(encode_page_index(&PageIndex { columns, first_keys, page_sets }))
     }
 
     fn write_key_filter(
@@ -304,8 +348,8 @@ impl FileEncoder {
         Ok(Some((layout, self.write_extent(&filter)?)))
     }
 
-    fn write_section(&mut self, section: &impl serde::Serialize) -> Result<Extent> {
-        self.write_extent(&encode_section(section).map_err(|cause| ParquetError::External(cause.into()))?)
+    fn write_section(&mut self, section: waterline_types::Result<Vec<u8>>) -> Result<Extent> {
+        self.write_extent(&section.map_err(|cause| ParquetError::External(cause.into()))?)
     }
 
     fn write_extent(&mut self, bytes: &[u8]) -> Result<Extent> {

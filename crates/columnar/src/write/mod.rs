@@ -9,6 +9,7 @@ mod footer;
 mod large_values;
 mod memory_file;
 mod page_copies;
+mod row_blocks;
 mod upload;
 
 pub use data_file::DataFileWriter;
@@ -34,6 +35,8 @@ pub struct WriterOptions {
     pub page_row_count: usize,
     /// The share of a row group's bytes that is stored again in row order, which saves point reads requests.
     pub page_copy_percent: u8,
+    /// Replaces page copies, if `page_copy_percent` is not 0, by row blocks of all columns. Requires cluster version 6.
+    pub uses_row_blocks: bool,
     /// Gives even dense keys a filter. For files whose bounds contain mostly keys that they lack.
     pub requires_key_filters: bool,
     /// The Zstandard level.
@@ -47,6 +50,7 @@ impl Default for WriterOptions {
             row_group_bytes: 96 << 20,
             page_row_count: 4096,
             page_copy_percent: 0,
+            uses_row_blocks: false,
             requires_key_filters: false,
             compression_level: 1,
         }

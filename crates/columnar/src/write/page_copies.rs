@@ -1,4 +1,4 @@
-//! The pages that a row group stores a second time, in row order.
+//! The pages that a row group stores a second time, in row order, in a cluster below version 6, which has no row blocks.
 //!
 //! Parquet keeps each column contiguous, so the pages of one row lie megabytes apart and each takes a request. Their
 //! copies are short and adjacent, and share one. Every copied column saves a request, so the smallest are copied first.

@@ -210,3 +210,20 @@ async fn reads_of_long_files_equal_the_model_at_every_lsn() {
         check_history(seed, &shape, options).await;
     }
 }
+
+/// The first shape has blocks of a few rows, and the second several index pages in a row group.
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_of_row_blocks_equal_the_model_at_every_lsn() {
+    let options = WriterOptions {
+        row_group_row_count: 30_000,
+        page_copy_percent: 99,
+        uses_row_blocks: true,
+        ..Default::default()
+    };
+    for seed in 0..get_seed_count(1) {
+        for (key_count, commit_count, max_payload_bytes) in [(6000, 20, 1500), (60_000, 8, 200)] {
+            let shape = Shape { key_count, commit_count, max_write_count: key_count as _, max_payload_bytes };
+            check_history(seed, &shape, options).await;
+        }
+    }
+}

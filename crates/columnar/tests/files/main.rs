@@ -7,5 +7,6 @@ mod histories;
 mod locator;
 mod recording_store;
 mod requests;
+mod row_blocks;
 mod table_files;
 mod values;

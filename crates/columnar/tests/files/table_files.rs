@@ -49,7 +49,7 @@ fn change_files(files: &mut TableFiles, random: &mut StdRng) {
                 has_exceptional_values: false,
                 level: 0,
                 is_rewrite: false,
-                lookup_bytes: None,
+                lookup_sections: Default::default(),
                 iceberg_columns: None,
             }));
         }

@@ -112,6 +112,22 @@ async fn extreme_values_survive_folding_and_compaction() {
 }
 
 #[tokio::test]
+async fn extreme_values_survive_row_blocks_which_parquet_readers_skip() {
+    let (values, random) = (list_extreme_values(), &mut StdRng::seed_from_u64(0));
+    let rows: Vec<_> = (0..10_000).map(|_| encode_row(&ALL_TYPES.map(|_| *values.choose(random).unwrap()))).collect();
+    let options = WriterOptions { page_copy_percent: 99, uses_row_blocks: true, ..Default::default() };
+    let database = load_rows(&ALL_TYPES, &rows, options).await;
+    let file = database.get_data_files().remove(0);
+    assert!(file.lookup_sections.get_size_bytes() > 0, "{}", file.info.size_bytes);
+    let versions =
+        database.get_cold_view().get_rows(TABLE, &Vec::from_iter((0..10_000).map(encode_key))).await.unwrap();
+    assert!(versions.into_iter().map(|version| version.unwrap().row).eq(rows.iter().cloned()));
+    let plain_database = load_rows(&ALL_TYPES, &rows, WriterOptions::default()).await;
+    let expected = read_as_parquet(&plain_database, plain_database.get_data_files()[0].info.name).await;
+    assert_eq!(read_as_parquet(&database, file.info.name).await, expected);
+}
+
+#[tokio::test]
 async fn pruning_keeps_every_row_that_equals_the_bound() {
     let values = list_extreme_values();
     let options = WriterOptions { page_row_count: 1, row_group_row_count: 2, ..Default::default() };

@@ -11,8 +11,8 @@ use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::{CompactionJob, CompactionKind};
 use waterline_columnar::{FileId, FileInfo, compute_root_digest};
 use waterline_protocol::config::Settings;
-use waterline_types::TableId;
 use waterline_types::schema::MOVED_ROWS;
+use waterline_types::{ClusterVersion, TableId};
 
 pub(crate) use self::purge::is_purge_finished;
 
@@ -26,7 +26,7 @@ pub struct Policy {
     pub target_file_bytes: u64,
     pub min_purge_delay: Duration,
     pub max_purge_delay: Duration,
-    /// The age at which a fold's file that no merge has taken gets page copies.
+    /// The age at which a fold's file that no merge has taken gets row blocks, or below cluster version 6 page copies.
     pub page_copy_delay: Option<Duration>,
     /// Of the bucket's current URI.
     pub root_digest: u64,
@@ -46,6 +46,7 @@ pub struct PlannedJob {
 /// The jobs chosen so far, and the files that they and the running jobs reserve.
 struct Plan {
     manifest_number: u64,
+    cluster_version: ClusterVersion,
     reserved: BTreeSet<FileId>,
     jobs: Vec<PlannedJob>,
 }
@@ -88,7 +89,12 @@ impl Policy {
 
     /// Returns every job that is worth running and uses no file in `reserved`.
     pub fn plan_jobs(&self, manifest: &Manifest, reserved: &BTreeSet<FileId>, now_unix_ms: u64) -> Vec<PlannedJob> {
-        let mut plan = Plan { manifest_number: manifest.number, reserved: reserved.clone(), jobs: Vec::new() };
+        let mut plan = Plan {
+            manifest_number: manifest.number,
+            cluster_version: manifest.control.version,
+            reserved: reserved.clone(),
+            jobs: Vec::new(),
+        };
         let purge_delay = purge::compute_purge_delay(self, manifest);
         let request_lsns = purge::list_request_lsns(manifest);
         for (id, files) in &manifest.tables {

@@ -16,7 +16,7 @@ use waterline_columnar::{FileId, WriterOptions};
 use waterline_protocol::singleton::SingletonClient;
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{LogClient, NodeContext, Role};
-use waterline_types::{Error, ErrorKind, Result};
+use waterline_types::{ClusterVersion, Error, ErrorKind, Result};
 
 use super::failures::FailedJobs;
 use super::{DataMerge, Merge, MergeOptions, merge_delete_files};
@@ -212,7 +212,11 @@ impl Compactor {
                     target_file_bytes: self.context.config.settings.target_file_size.as_u64(),
                     level,
                     is_rewrite,
-                    writer: WriterOptions { requires_key_filters: is_rewrite, ..self.get_writer_options() },
+                    writer: WriterOptions {
+                        requires_key_filters: is_rewrite,
+                        uses_row_blocks: manifest.control.version >= ClusterVersion::V6,
+                        ..self.get_writer_options()
+                    },
                     temporary_directory: self.context.node.data_directory.clone(),
                 };
                 DataMerge::write_outputs(target, manifest, job.table, &job.inputs, &options).await.map(Merge::Data)

@@ -120,7 +120,8 @@ fn plan_tasks(files: &[Arc<DataFile>], projection: &Projection, partition_count:
     for file in files {
         let column_count = file.statistics.iter().count();
         let projected_share = (projection.to_positions(column_count).len() + 1) as f64 / (column_count + 1) as f64;
-        let row_bytes = (file.info.size_bytes - file.lookup_bytes.unwrap_or(0)) as f64 / file.info.row_count as f64
+        let row_bytes = (file.info.size_bytes - file.lookup_sections.get_size_bytes()) as f64
+            / file.info.row_count as f64
             * projected_share;
         let max_row_count = balanced_row_count.min((MAX_TASK_BYTES as f64 / row_bytes) as u64).max(1);
         // A power of two keeps segments aligned with pages and row groups.

@@ -1,0 +1,294 @@
+//! Loads in advance what a look-up needs besides the row's block, so that it takes one GET: the directories and the
+//! deleted positions into memory, and the block indexes onto the local disk.
+//!
+//! **Invariant.** An entry is derived from one immutable file and is named by its id, so a missing or an obsolete entry
+//! costs only requests or space. Its memory is subtracted from the page cache.
+
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use futures::{StreamExt, future, stream};
+use imbl::ordmap::DiffItem;
+use parking_lot::RwLock;
+use waterline_types::{Result, TableId, error};
+
+use super::FileReader;
+use super::block::MAX_BLOCK_ROW_COUNT;
+use super::delete_set::{DeleteSet, DeleteSetBuilder};
+use super::disk_cache::{Content, FILE_SYSTEM_BLOCK_BYTES};
+use crate::format::decode::ColumnDecoder;
+use crate::format::directory::{Directory, PageIndex, decode_section};
+use crate::format::row_block::is_frame_intact;
+use crate::format::schema::HiddenColumn;
+use crate::manifest::Manifest;
+use crate::write::decode_delete_key;
+use crate::{DataFile, DeleteFile, FileId, FileInfo, FileKind, LookupSections, MAX_WHOLE_FILE_BYTES, TableFiles};
+
+const MAX_CONCURRENT_FILE_COUNT: usize = 32;
+/// A round ends after this many failures, which suggest an outage.
+const MAX_FAILURE_COUNT: usize = 2 * MAX_CONCURRENT_FILE_COUNT;
+/// About the ratio of a directory's size in memory to its stored size.
+const DIRECTORY_EXPANSION: u64 = 4;
+/// The files of one new manifest may exceed the budget by this fraction, until the next round.
+const NEW_FILE_BUDGET_DIVISOR: u64 = 8;
+
+#[derive(Clone, Copy)]
+struct Size {
+    memory_bytes: u64,
+    disk_bytes: u64,
+}
+
+impl Size {
+    /// Returns false, and changes nothing, if `size` exceeds `self`.
+    fn try_subtract(&mut self, size: Self) -> bool {
+        let rest = self.memory_bytes.checked_sub(size.memory_bytes).zip(self.disk_bytes.checked_sub(size.disk_bytes));
+        rest.map(|(memory_bytes, disk_bytes)| *self = Self { memory_bytes, disk_bytes }).is_some()
+    }
+}
+
+struct Candidate {
+    file: FileInfo,
+    /// 0 for a delete file.
+    index_bytes: u64,
+    size: Size,
+}
+
+impl Candidate {
+    fn for_data_file(file: &DataFile) -> Option<Self> {
+        let LookupSections::RowBlocks { index_bytes: index_bytes @ 1.., .. } = file.lookup_sections else {
+            return None;
+        };
+        let directory_bytes = u64::from(file.info.directory.length);
+        let disk_bytes = index_bytes + directory_bytes + 2 * FILE_SYSTEM_BLOCK_BYTES;
+        let size = Size { memory_bytes: directory_bytes * DIRECTORY_EXPANSION, disk_bytes };
+        (file.info.size_bytes > MAX_WHOLE_FILE_BYTES).then(|| Self { file: file.info.clone(), index_bytes, size })
+    }
+
+    fn for_delete_file(file: &DeleteFile, get_memory_bytes: impl FnOnce() -> u64) -> Option<Self> {
+        (file.info.name.kind == FileKind::Delete).then(|| Self {
+            file: file.info.clone(),
+            index_bytes: 0,
+            size: Size { memory_bytes: get_memory_bytes(), disk_bytes: 0 },
+        })
+    }
+}
+
+fn has_block_indexes(files: &TableFiles) -> bool {
+    files.get_data_files().values().any(|file| Candidate::for_data_file(file).is_some())
+}
+
+enum Sections {
+    Directory(Arc<Directory>),
+    Deletes(DeleteSet),
+}
+
+struct Entry {
+    sections: Sections,
+    memory_bytes: u64,
+    /// Of the manifest for which it was loaded.
+    manifest_number: u64,
+}
+
+#[derive(Default)]
+struct State {
+    entries: HashMap<FileId, Entry>,
+    memory_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct PreloadedFiles(RwLock<State>);
+
+impl PreloadedFiles {
+    pub fn get_directory(&self, file: FileId) -> Option<Arc<Directory>> {
+        let state = self.0.read();
+        let Sections::Directory(directory) = &state.entries.get(&file)?.sections else { return None };
+        Some(directory.clone())
+    }
+
+    /// Returns `None` if the delete file `file` is not loaded.
+    pub fn read_deletes<T>(&self, file: FileId, read: impl FnOnce(&DeleteSet) -> T) -> Option<T> {
+        let state = self.0.read();
+        let Sections::Deletes(set) = &state.entries.get(&file)?.sections else { return None };
+        Some(read(set))
+    }
+
+    fn get_memory_bytes(&self, file: FileId) -> Option<u64> {
+        self.0.read().entries.get(&file).map(|entry| entry.memory_bytes)
+    }
+}
+
+/// Returns the directory in `tail`, if that is the intact block index and directory of `file`.
+fn verify_tail(file: &FileInfo, tail: &[u8]) -> Option<Directory> {
+    let (index, directory) = tail.split_at(tail.len() - file.directory.length as usize);
+    let directory = Some(directory).filter(|bytes| crc32c::crc32c(bytes) == file.directory.checksum)?;
+    let (directory, index_offset): (Directory, _) =
+        (decode_section(directory).ok()?, file.directory.offset - index.len() as u64);
+    for page in directory.row_blocks.iter().flatten().flat_map(|blocks| &blocks.index_pages) {
+        let frame = index.get(page.offset.checked_sub(index_offset)? as usize..)?.get(..page.length.into())?;
+        is_frame_intact(frame, file.name.id, page.offset).then_some(())?;
+    }
+    Some(directory)
+}
+
+async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(function).await.map_err(|cause| error!(Internal, "a preload task failed: {cause}"))
+}
+
+impl FileReader {
+    /// The rest of each cache is for pages, key filters and the files of a new manifest.
+    fn get_preload_budget(&self) -> Size {
+        let disk_bytes = self.get_disk_cache().map_or(0, |cache| cache.get_capacity() / 4 * 3);
+        Size { memory_bytes: self.get_max_page_cache_capacity() / 5 * 4, disk_bytes }
+    }
+
+    /// Loads the files of `tables` of `manifest` as far as the budgets allow, earlier tables and newer files first, and
+    /// drops all others, except those of later manifests. Returns the number of files that it could not load.
+    pub async fn preload_tables(&self, manifest: &Manifest, tables: &[TableId]) -> usize {
+        let (preloaded, mut free_size, mut selected) =
+            (self.get_preloaded_files(), self.get_preload_budget(), Vec::new());
+        for files in
+            tables.iter().filter_map(|table| manifest.tables.get(table)).filter(|files| has_block_indexes(files))
+        {
+            let data_files = files.get_data_files().values().rev().filter_map(|file| Candidate::for_data_file(file));
+            let delete_files = files.get_delete_files().values().rev().filter_map(|file| {
+                let loaded_bytes = preloaded.get_memory_bytes(file.get_id());
+                Candidate::for_delete_file(file, || {
+                    loaded_bytes.unwrap_or_else(|| DeleteSet::estimate_memory_bytes(file, files))
+                })
+            });
+            let mut candidates: Vec<_> = data_files.chain(delete_files).collect();
+            candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.file.name.id));
+            selected.extend(candidates.into_iter().filter(|candidate| free_size.try_subtract(candidate.size)));
+        }
+        let selected_ids: HashSet<_> = selected.iter().map(|candidate| candidate.file.name.id).collect();
+        self.update_preloaded_files(|state| {
+            let is_obsolete =
+                |id: &FileId, entry: &mut Entry| entry.manifest_number <= manifest.number && !selected_ids.contains(id);
+            for (id, entry) in state.entries.extract_if(is_obsolete) {
+                state.memory_bytes -= entry.memory_bytes;
+                self.get_disk_cache().inspect(|cache| cache.unpin_indexes(id));
+            }
+        });
+        self.preload_files(selected, manifest.number).await
+    }
+
+    /// Loads the files of `tables` that `manifest` adds to `previous`, in time proportional to their number.
+    pub async fn preload_new_files(&self, previous: &Manifest, manifest: &Manifest, tables: &[TableId]) {
+        fn iter_added<'a, T: PartialEq + Clone>(
+            previous: &'a imbl::OrdMap<FileId, T>,
+            current: &'a imbl::OrdMap<FileId, T>,
+        ) -> impl Iterator<Item = &'a T> {
+            previous.diff(current).filter_map(|item| if let DiffItem::Add(_, file) = item { Some(file) } else { None })
+        }
+        let Size { memory_bytes, disk_bytes } = self.get_preload_budget();
+        let [memory_bytes, disk_bytes] = [memory_bytes, disk_bytes].map(|bytes| bytes / NEW_FILE_BUDGET_DIVISOR);
+        let (mut free_size, mut selected) = (Size { memory_bytes, disk_bytes }, Vec::new());
+        for table in tables {
+            let Some((old_files, files)) = previous.tables.get(table).zip(manifest.tables.get(table)) else { continue };
+            if Arc::ptr_eq(old_files, files) || !has_block_indexes(files) {
+                continue;
+            }
+            let data_files = iter_added(old_files.get_data_files(), files.get_data_files());
+            let delete_files = iter_added(old_files.get_delete_files(), files.get_delete_files());
+            let candidates =
+                (data_files.filter_map(|file| Candidate::for_data_file(file))).chain(delete_files.filter_map(|file| {
+                    Candidate::for_delete_file(file, || DeleteSet::estimate_memory_bytes(file, files))
+                }));
+            selected.extend(candidates.filter(|candidate| free_size.try_subtract(candidate.size)));
+        }
+        self.preload_files(selected, manifest.number).await;
+    }
+
+    fn update_preloaded_files(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.get_preloaded_files().0.write();
+        update(&mut state);
+        let (file_count, memory_bytes) = (state.entries.len(), state.memory_bytes);
+        drop(state);
+        self.reserve_page_cache_bytes(memory_bytes);
+        metrics::gauge!("waterline_column_preloaded_files").set(file_count as f64);
+        metrics::gauge!("waterline_column_preloaded_bytes").set(memory_bytes as f64);
+    }
+
+    /// Returns the number of `candidates` that it could not load.
+    async fn preload_files(&self, mut candidates: Vec<Candidate>, manifest_number: u64) -> usize {
+        candidates.retain(|candidate| self.get_preloaded_files().get_memory_bytes(candidate.file.name.id).is_none());
+        let (candidate_count, mut failure_count, mut success_count) = (candidates.len(), 0, 0);
+        let loads = stream::iter(candidates).map(|candidate| self.preload_file(candidate, manifest_number));
+        let count_result = |result: &Result<()>| {
+            match result {
+                Ok(()) => success_count += 1,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot preload a column file");
+                    failure_count += 1;
+                }
+            }
+            future::ready(failure_count < MAX_FAILURE_COUNT)
+        };
+        loads.buffer_unordered(MAX_CONCURRENT_FILE_COUNT).take_while(count_result).count().await;
+        candidate_count - success_count
+    }
+
+    async fn preload_file(&self, Candidate { file, index_bytes, size }: Candidate, manifest_number: u64) -> Result<()> {
+        let (memory_bytes, sections) = if file.name.kind == FileKind::Delete {
+            let set = self.build_delete_set(&file).await?;
+            (set.get_memory_bytes(), Sections::Deletes(set))
+        } else {
+            (size.memory_bytes, Sections::Directory(Arc::new(self.store_block_index(&file, index_bytes).await?)))
+        };
+        self.update_preloaded_files(|state| {
+            let replaced = state.entries.insert(file.name.id, Entry { sections, memory_bytes, manifest_number });
+            state.memory_bytes = state.memory_bytes + memory_bytes - replaced.map_or(0, |entry| entry.memory_bytes);
+            self.get_disk_cache().filter(|_| index_bytes > 0).inspect(|cache| cache.pin_indexes(file.name.id));
+        });
+        Ok(())
+    }
+
+    /// Needs no request if an earlier process has stored the index.
+    async fn store_block_index(&self, file: &FileInfo, index_bytes: u64) -> Result<Directory> {
+        let cache = self.get_disk_cache().expect("the budget for the disk is not 0").clone();
+        let (local_file, range) =
+            ((file.name.id, Content::Indexes), file.directory.offset - index_bytes..file.directory.get_range().end);
+        if cache.contains_file(local_file) {
+            let (cache, file, range) = (cache.clone(), file.clone(), range.clone());
+            let read_tail = move || verify_tail(&file, &cache.read_range(local_file, range)?);
+            if let Some(directory) = run_blocking(read_tail).await? {
+                return Ok(directory);
+            }
+        }
+        let (tail, owned_file) = (self.fetch_range(file, range.clone()).await?, file.clone());
+        let write_tail =
+            move || verify_tail(&owned_file, &tail).inspect(|_| cache.write_parts(local_file, &[(range.start, tail)]));
+        run_blocking(write_tail).await?.ok_or_else(|| self.report_checksum_mismatch(file, range))
+    }
+
+    /// Bypasses the caches of indexes and of decoded pages, which would keep what is not needed again.
+    async fn build_delete_set(&self, file: &FileInfo) -> Result<DeleteSet> {
+        let fetch_section =
+            async |extent| -> Result<Bytes> { Ok(self.fetch_extents(file, &[extent]).await?.remove(0)) };
+        let directory: Directory = decode_section(&fetch_section(file.directory).await?)?;
+        let (key_column, mut builder) = (directory.get_column_index(HiddenColumn::Key), DeleteSetBuilder::default());
+        for group in &directory.row_groups {
+            let index: PageIndex = decode_section(&fetch_section(group.page_index).await?)?;
+            let extents: Vec<_> = index.get_pages(key_column).iter().map(|page| page.extent).collect();
+            let (pages, format, row_count) =
+                (self.fetch_extents(file, &extents).await?, directory.columns[key_column], group.row_count);
+            let append_keys = move || {
+                let dictionary = &index.columns[key_column].dictionary;
+                let mut decoder =
+                    ColumnDecoder::new(format, dictionary, &pages, 0..row_count, MAX_BLOCK_ROW_COUNT).ok()?;
+                for first_row in (0..row_count).step_by(MAX_BLOCK_ROW_COUNT) {
+                    let keys = decoder.decode_array(MAX_BLOCK_ROW_COUNT.min(row_count - first_row)).ok()?;
+                    keys.as_binary_view()
+                        .iter()
+                        .try_for_each(|key| builder.append_location(decode_delete_key(key?)?))?;
+                }
+                Some(builder)
+            };
+            builder =
+                run_blocking(append_keys).await?.ok_or_else(|| error!(Corrupt, "{} has an invalid key", file.name))?;
+        }
+        Ok(builder.finish())
+    }
+}
