@@ -1,12 +1,13 @@
 """Measures the cold tier of a local cluster, and writes to its bucket.
 
-`long-history` needs `load-long-history` first, and `many-tables` an empty cluster. The others need the history that
-`cargo xtask bench --dir` loads.
+`long-history` needs `load-long-history` first, `many-tables` an empty cluster, and `cold-rows` a new directory. The
+others need the history that `cargo xtask bench --dir` loads.
 """
 
 import argparse
 from pathlib import Path
 
+from bench.cold_tier.cold_rows import measure_cold_rows
 from bench.cold_tier.common import run_tool
 from bench.cold_tier.large_manifest import measure_large_manifest
 from bench.cold_tier.layouts import compare_layouts
@@ -29,6 +30,7 @@ MEASUREMENTS = [
     "load-long-history",
     "long-history",
     "many-tables",
+    "cold-rows",
 ]
 
 
@@ -59,6 +61,7 @@ def run_measurement() -> None:
     parser.add_argument("--rate", type=int, help="transactions per second for written-bytes; closed-loop if absent")
     parser.add_argument("--duration", type=int, default=30, help="seconds per run of written-bytes and many-tables")
     parser.add_argument("--tables", type=int, default=2000, help="tables for many-tables, which updates 500 rows/s")
+    parser.add_argument("--aged", action="store_true", help="cold-rows uses the aged computed history")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.dir)
     match arguments.measurement:
@@ -81,6 +84,10 @@ def run_measurement() -> None:
             measure_history(cluster)
         case "many-tables":
             measure_many_tables(cluster, arguments.tables, arguments.rate or 500, arguments.duration)
+        case "cold-rows":
+            measure_cold_rows(
+                arguments.dir, arguments.orders, arguments.aged, arguments.rate or 2000, arguments.duration
+            )
 
 
 run_main(run_measurement)

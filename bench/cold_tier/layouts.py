@@ -4,8 +4,8 @@ from bench.cold_tier.common import connect_to_bucket, count_get_requests, format
 from harness import Cluster, workload
 from harness.engines import quote_literal
 
-# Rows per row group, rows per page, and the percentage for page copies. The first is the default.
-LAYOUTS = [(1 << 20, 4096, 99), (1 << 20, 4096, 0), (1 << 20, 4096, 100), (1 << 17, 4096, 0), (1 << 13, 8192, 0)]
+# Rows per row group, rows per page, and `page_copy_percent`, which turns row blocks on. The first is the default.
+LAYOUTS = [(1 << 20, 4096, 99), (1 << 20, 4096, 0), (1 << 17, 4096, 0), (1 << 13, 8192, 0)]
 # The columns of the first report.
 SCAN_COLUMNS = "2,5,8,9,10"
 COLUMNS = [
@@ -40,6 +40,8 @@ def measure_layout(cluster: Cluster, row_group_rows: int, page_rows: int, copy_p
 def compare_layouts(cluster: Cluster, run_count: int) -> None:
     runs = [[measure_layout(cluster, *layout) for layout in LAYOUTS] for _ in range(run_count)]
     for index, (row_group_rows, page_rows, copy_percent) in enumerate(LAYOUTS):
-        print(f"{row_group_rows} rows per row group, {page_rows} per page, {copy_percent}% for page copies")
+        print(
+            f"{row_group_rows} rows per row group, {page_rows} per page, {'with' if copy_percent else 'without'} row blocks"
+        )
         for column, name in enumerate(COLUMNS):
             print(f"  {name:<12}{format_samples([run[index][column] for run in runs])}")

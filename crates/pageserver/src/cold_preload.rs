@@ -36,7 +36,6 @@ pub async fn preload_column_files(server: Arc<Server>) -> Result<()> {
         let mut interval = MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_FILE * manifest.get_file_count() as u32);
         if previous_input.as_ref() != Some(&input) {
             let missing_count = server.cold.column_store.get_reader().preload_tables(&manifest, &input.1).await;
-            metrics::gauge!("waterline_pageserver_preloaded_manifest").set(manifest.number as f64);
             if start_time.elapsed() > interval {
                 tracing::info!(duration = ?start_time.elapsed(), missing_count, "preloaded block indexes and deletes");
             }

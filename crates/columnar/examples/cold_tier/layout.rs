@@ -65,6 +65,7 @@ async fn copy_table(source: &Source, options: &Options) -> anyhow::Result<(DataF
         row_group_row_count: options.row_group_rows,
         page_row_count: options.page_rows,
         page_copy_percent: options.page_copy_percent,
+        uses_row_blocks: true,
         ..Default::default()
     };
     let mut writer =

@@ -1,0 +1,35 @@
+"""A cold row takes one GET, also on an empty page server and beside deletes."""
+
+from harness import Cluster, wait_until
+
+ROW_COUNT = 60_000
+SERVER = "pageserver-0"
+
+
+def get_metric(cluster: Cluster, name: str) -> float:
+    return cluster.get_metrics(SERVER).get(name, 0)
+
+
+def test_empty_page_server_reads_a_row_with_one_request(start_cluster) -> None:
+    cluster = start_cluster({"settings.max_resident_table_rows": 0}, log_nodes=1, page_servers=1, computes=1)
+    cluster.query("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")
+    cluster.query(f"INSERT INTO orders SELECT i, md5(i::text) FROM generate_series(1, {ROW_COUNT}) i")
+    cluster.run_command("tier", "--compact")
+    cluster.kill_node("compactor-0")
+    cluster.query("DELETE FROM orders WHERE id % 2000 = 1")
+    cluster.tier()
+    cluster.kill_node(SERVER)
+    cluster.delete_node_data(SERVER)
+    cluster.restart_node(SERVER, "compute-0")
+    # The data file and its delete file.
+    wait_until(lambda: get_metric(cluster, "waterline_column_preloaded_files") >= 2)
+
+    order_ids = range(1, ROW_COUNT, 1000)
+    with cluster.connect_postgres() as connection:
+        query = "SELECT note = md5(id::text) FROM orders WHERE id = %s"
+        # The first statement also reads the catalog.
+        assert connection.execute(query, [500]).fetchall() == [(True,)]
+        old_count = get_metric(cluster, "waterline_pageserver_cold_gets_total")
+        rows = [connection.execute(query, [order_id], prepare=False).fetchall() for order_id in order_ids]
+    assert rows == [[] if order_id % 2000 == 1 else [(True,)] for order_id in order_ids]
+    assert 0 < get_metric(cluster, "waterline_pageserver_cold_gets_total") - old_count <= len(order_ids)
