@@ -1,4 +1,7 @@
-"""A cold row takes one GET, also on an empty page server and beside deletes."""
+"""A cold row takes one GET, also on an empty page server and beside deletes, and a purge erases its block."""
+
+import json
+from pathlib import Path
 
 from harness import Cluster, wait_until
 
@@ -10,11 +13,19 @@ def get_metric(cluster: Cluster, name: str) -> float:
     return cluster.get_metrics(SERVER).get(name, 0)
 
 
+def get_data_file(cluster: Cluster) -> dict:
+    files = json.loads(cluster.run_command("files", "--json", "--table=orders"))["files"]
+    [file] = [file for file in files if "/data/" in file["path"]]
+    return file
+
+
 def test_empty_page_server_reads_a_row_with_one_request(start_cluster) -> None:
-    cluster = start_cluster({"settings.max_resident_table_rows": 0}, log_nodes=1, page_servers=1, computes=1)
+    settings = {"settings.max_resident_table_rows": 0, "settings.retention_seconds": 2}
+    cluster = start_cluster(settings, log_nodes=1, page_servers=1, computes=1)
     cluster.query("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")
     cluster.query(f"INSERT INTO orders SELECT i, md5(i::text) FROM generate_series(1, {ROW_COUNT}) i")
     cluster.run_command("tier", "--compact")
+    file_id = Path(get_data_file(cluster)["path"]).stem
     cluster.kill_node("compactor-0")
     cluster.query("DELETE FROM orders WHERE id % 2000 = 1")
     cluster.tier()
@@ -33,3 +44,14 @@ def test_empty_page_server_reads_a_row_with_one_request(start_cluster) -> None:
         rows = [connection.execute(query, [order_id], prepare=False).fetchall() for order_id in order_ids]
     assert rows == [[] if order_id % 2000 == 1 else [(True,)] for order_id in order_ids]
     assert 0 < get_metric(cluster, "waterline_pageserver_cold_gets_total") - old_count <= len(order_ids)
+
+    # The bucket has the blocks, and the page server's disk their index and those that were read.
+    def list_copies() -> list[str]:
+        cached_paths = (cluster.directory / SERVER / "column-cache").glob(f"{file_id}.*")
+        return sorted(path.suffix for path in [*cluster.list_objects(f"*{file_id}*"), *cached_paths])
+
+    assert list_copies() == [".indexes", ".pages", ".parquet"]
+    cluster.restart_node("compactor-0")
+    cluster.run_command("purge", "orders")
+    wait_until(lambda: not list_copies())
+    assert cluster.query("SELECT count(*) FROM orders WHERE id BETWEEN 1990 AND 2009") == [(19,)]
