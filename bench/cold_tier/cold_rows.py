@@ -1,4 +1,4 @@
-"""Measures the requests and the CPU time of cold reads on a computed history, from the start of an empty page server."""
+"""Measures the requests and CPU time of cold reads on a computed history, starting with an empty page server."""
 
 import re
 import tempfile

@@ -40,8 +40,6 @@ def measure_layout(cluster: Cluster, row_group_rows: int, page_rows: int, copy_p
 def compare_layouts(cluster: Cluster, run_count: int) -> None:
     runs = [[measure_layout(cluster, *layout) for layout in LAYOUTS] for _ in range(run_count)]
     for index, (row_group_rows, page_rows, copy_percent) in enumerate(LAYOUTS):
-        print(
-            f"{row_group_rows} rows per row group, {page_rows} per page, {'with' if copy_percent else 'without'} row blocks"
-        )
+        print(f"{row_group_rows} rows per row group, {page_rows} per page, {copy_percent=}")
         for column, name in enumerate(COLUMNS):
             print(f"  {name:<12}{format_samples([run[index][column] for run in runs])}")

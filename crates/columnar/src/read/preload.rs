@@ -26,7 +26,7 @@ use crate::manifest::Manifest;
 use crate::write::decode_delete_key;
 use crate::{DataFile, DeleteFile, FileId, FileInfo, FileKind, LookupSections, MAX_WHOLE_FILE_BYTES, TableFiles};
 
-const MAX_CONCURRENT_FILE_COUNT: usize = 32;
+const MAX_CONCURRENT_FILE_COUNT: usize = 64;
 /// A round ends after this many failures, which suggest an outage.
 const MAX_FAILURE_COUNT: usize = 2 * MAX_CONCURRENT_FILE_COUNT;
 /// About the ratio of a directory's size in memory to its stored size.
