@@ -127,9 +127,9 @@ def test_cached_aggregates_are_exact_at_every_position(cluster: Cluster) -> None
         rows = expected[cluster.get_current_lsn()] = query_locally(cluster, REPORT)
         assert [cluster.query(REPORT, "query-server") for _ in range(2)] == [rows, rows]
 
-    for sql in CACHED_QUERIES:
-        wait_for_plan(cluster, sql, "CachedAggregateExec")
-    check_queries(cluster, CACHED_QUERIES)
+    old_count = get_counter(cluster, "query_reused_ranges")
+    check_queries(cluster, 3 * CACHED_QUERIES)
+    assert get_counter(cluster, "query_reused_ranges") > old_count
     for statement in (
         "UPDATE orders SET amount = -500 WHERE id IN (8, 64536, 140000)",
         "UPDATE orders SET amount = 1, region = 3 WHERE id IN (8, 16)",
@@ -143,28 +143,10 @@ def test_cached_aggregates_are_exact_at_every_position(cluster: Cluster) -> None
     assert {lsn: cluster.query(REPORT, "query-server", at_lsn=lsn) for lsn in expected} == expected
     for default in (1, 2):
         cluster.query(f"ALTER TABLE orders ADD fee int DEFAULT {default}")
-        check_queries(cluster, ["SELECT sum(fee) FROM orders"])
+        check_queries(cluster, 2 * ["SELECT sum(fee) FROM orders"])
         cluster.query("ALTER TABLE orders DROP fee")
     cluster.run_command("purge", "orders")
     check_queries(cluster, CACHED_QUERIES)
-
-
-def test_repeated_report_reads_only_the_changed_chunk(cluster: Cluster) -> None:
-    cluster.query("CREATE TABLE ledger (id int PRIMARY KEY, amount int)")
-    cluster.query("INSERT INTO ledger SELECT generate_series(1, 140000), 1")
-    cluster.run_command("tier", "--compact")
-    sql = "SELECT sum(amount) FROM ledger"
-    wait_for_plan(cluster, sql, "CachedAggregateExec")
-
-    def count_misses(expected_sum: int) -> float:
-        old_count = get_counter(cluster, "query_aggregate_cache_misses")
-        assert cluster.query(sql, "query-server") == [(expected_sum,)]
-        return get_counter(cluster, "query_aggregate_cache_misses") - old_count
-
-    assert count_misses(140_000) == 3
-    wait_until(lambda: count_misses(140_000) == 0, "the compacted file to be cached")
-    cluster.query("UPDATE ledger SET amount = 0 WHERE id = 70000")
-    assert [count_misses(139_999), count_misses(139_999)] == [1, 0]
 
 
 def test_aggregate_cache_can_be_turned_off_and_pages_outlast_a_restart(start_cluster) -> None:
@@ -175,8 +157,8 @@ def test_aggregate_cache_can_be_turned_off_and_pages_outlast_a_restart(start_clu
     for _ in range(2):
         cluster.restart_node("query-0")
         wait_for_plan(cluster, sql, "recent_rows=0")
-        assert cluster.query(sql, "query-server") == [(70_000 * 32,)]
-    assert get_counter(cluster, "query_aggregate_cache_misses") == 0
+        assert [cluster.query(sql, "query-server") for _ in range(2)] == [[(70_000 * 32,)]] * 2
+    assert get_counter(cluster, "query_computed_ranges") == 0
     assert get_counter(cluster, "column_read_bytes") < 70_000 * 16
 
 
@@ -223,10 +205,11 @@ def test_cached_aggregates_and_range_joins_apply_key_deletes(start_cluster) -> N
     cluster = start_cluster({"settings.fold_interval_ms": 3_600_000}, computes=1)
     cluster.kill_node("compactor-0")
     cluster.query("CREATE TABLE ledger (id int PRIMARY KEY, amount int)")
-    cluster.query("INSERT INTO ledger SELECT generate_series(1, 140000), 1")
+    # A fold locates consecutive keys without their file.
+    cluster.query("INSERT INTO ledger SELECT id, 1 FROM generate_series(1, 140001) AS id WHERE id <> 7")
     cluster.tier()
     queries = {
-        "SELECT sum(amount) FROM ledger": "CachedAggregateExec",
+        "SELECT sum(amount) FROM ledger": "ScanExec",
         "SELECT sum(a.amount) FROM ledger AS a JOIN ledger AS b USING (id)": "RangeExec",
     }
 
@@ -234,7 +217,7 @@ def test_cached_aggregates_and_range_joins_apply_key_deletes(start_cluster) -> N
         wait_for_plan(cluster, "TABLE ledger", "recent_rows=0")
         for sql, operator in queries.items():
             wait_for_plan(cluster, sql, operator)
-            assert cluster.query(sql, "query-server") == [(expected_sum,)]
+            assert [cluster.query(sql, "query-server") for _ in range(2)] == [[(expected_sum,)]] * 2
 
     check_sums(140_000)
     contents = {path: path.read_bytes() for path in list_current_files(cluster) if "system" not in path.parts}
@@ -245,6 +228,8 @@ def test_cached_aggregates_and_range_joins_apply_key_deletes(start_cluster) -> N
     assert "key-deletes" in cluster.run_command("files", "--json")
     for path, content in contents.items():
         path.write_bytes(content)
+    check_sums(139_995)
+    cluster.tier(evict=True)
     check_sums(139_995)
 
 

@@ -118,11 +118,11 @@ class Cluster:
     def restart_node(self, *node_names: str, is_waiting: bool = True) -> None:
         self.run_local("restart", *node_names, *([] if is_waiting else ["--no-wait"]))
 
-    def add_node(self, node_name: str, role: str, port: int) -> None:
-        """Adds a node to the configuration and starts it. It also takes `port + 1`."""
+    def add_node(self, node_name: str, role: str, port: int, settings: str = "") -> None:
+        """Adds a node to the configuration and starts it. It also takes `port + 1`. `settings` has lines of TOML."""
         addresses = f'address = "127.0.0.1:{port}"\nadmin_address = "127.0.0.1:{port + 1}"'
         entry = f'\n[[node]]\nname = "{node_name}"\nrole = "{role}"\ndata_directory = "{node_name}"\n{addresses}\n'
-        self.replace_config(self.config_path.read_text() + entry)
+        self.replace_config(self.config_path.read_text() + f"{entry}{settings}\n")
         self.restart_node(node_name, is_waiting=False)
 
     def remove_node(self, node_name: str) -> psutil.Process:
@@ -311,10 +311,10 @@ class Cluster:
         )
 
     def connect_query_server(
-        self, database: str = "postgres", at_lsn: int | None = None, join_method: str = "hash"
+        self, database: str = "postgres", at_lsn: int | None = None, join_method: str = "hash", query_index: int = 0
     ) -> Any:
         """Returns an ADBC connection."""
-        address = self.get_node_config(self.get_node_names("query")[0])["address"]
+        address = self.get_node_config(self.get_node_names("query")[query_index])["address"]
         headers = {"database": database, "join-method": join_method} | (
             {} if at_lsn is None else {"at-lsn": str(at_lsn)}
         )

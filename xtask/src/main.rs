@@ -48,6 +48,8 @@ enum Command {
     BenchMigration(Forwarded),
     /// Time the five reports through psql and in DuckDB; see `cargo xtask bench-reports --help`
     BenchReports(Forwarded),
+    /// Measure the five reports when they are repeated; see `cargo xtask bench-repeated-reports --help`
+    BenchRepeatedReports(Forwarded),
     /// Queue many clients on one row beside a load; see `cargo xtask bench-hot-row --help`
     BenchHotRow(Forwarded),
     /// Show where a load's time goes on a local cluster; see `cargo xtask bench-profile --help`
@@ -143,6 +145,9 @@ fn main() -> Result<()> {
         }
         Command::BenchReports(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.reports", &forwarded.arguments)
+        }
+        Command::BenchRepeatedReports(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.repeated_reports", &forwarded.arguments)
         }
         Command::BenchProfile(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.time_profile", &forwarded.arguments)

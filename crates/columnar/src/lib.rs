@@ -49,9 +49,8 @@ pub use format::schema::{
 pub use interval_tree::OverlappingFiles;
 pub use outage::OutageLimit;
 pub use read::{
-    Chunk, ChunkId, ChunkVersion, FileReader, GET_COUNTER, GreatestKeys, LocatedRows, OrderedScanOptions,
-    ReserveMemory, Row, Scan, ScanOptions, SharedDiskBudget, SortedRows, View, find_leading_column,
-    set_shared_disk_budget, set_spill_limit,
+    FileReader, GET_COUNTER, GreatestKeys, LocatedRows, OrderedScanOptions, ReserveMemory, Row, Scan, ScanOptions,
+    SharedDiskBudget, SortedRows, View, find_leading_column, set_shared_disk_budget, set_spill_limit,
 };
 pub use read::{RowLocator, VersionProbe};
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};

@@ -19,6 +19,9 @@ pub const PROBE_ACTION: &str = "probe";
 /// In the SQL of a request, the tables of this schema are named by their ids.
 pub const TABLE_ID_SCHEMA: &str = "storage";
 
+/// A reply has this header if its server keeps the statement's partial aggregates, or would on a repetition.
+pub const INCREMENTAL_HEADER: &str = "is-incremental";
+
 /// Starts the message of a statement that has reached its `max_wait`.
 pub const NOT_ADMITTED_MESSAGE: &str = "the statement was not admitted";
 

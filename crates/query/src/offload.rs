@@ -8,9 +8,10 @@ use arrow::datatypes::*;
 use datafusion::error::{DataFusionError, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tonic::Status;
+use tonic::metadata::MetadataValue;
+use tonic::{Response, Status};
 use waterline_protocol::analytics::Principal;
-use waterline_protocol::offload::{OffloadRequest, append_value};
+use waterline_protocol::offload::{INCREMENTAL_HEADER, OffloadRequest, append_value};
 use waterline_scalar::Type;
 use waterline_types::error;
 
@@ -31,7 +32,7 @@ const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
 pub async fn run_statement(
     engine: &Arc<Engine>,
     body: &[u8],
-) -> Result<BoxStream<'static, Result<arrow_flight::Result, Status>>, Status> {
+) -> Result<Response<BoxStream<'static, Result<arrow_flight::Result, Status>>>, Status> {
     let mut request = OffloadRequest::decode(body)
         .map_err(|error| Status::invalid_argument(format!("malformed request: {error}")))?;
     let statement = Statement::from_sql(std::mem::take(&mut request.sql));
@@ -50,7 +51,12 @@ pub async fn run_statement(
         let batch = run_until_outage(&engine, batches.try_next()).await?;
         Ok::<_, DataFusionError>(batch.map(|batch| (batch, (engine, batches))))
     });
-    Ok(batches.map(|batch| encode_rows(&batch?).map(arrow_flight::Result::new)).map_err(convert_to_status).boxed())
+    let replies = batches.map(|batch| encode_rows(&batch?).map(arrow_flight::Result::new));
+    let mut response = Response::new(replies.map_err(convert_to_status).boxed());
+    if result.prefers_server {
+        response.metadata_mut().insert(INCREMENTAL_HEADER, MetadataValue::from_static("true"));
+    }
+    Ok(response)
 }
 
 pub async fn check_health(engine: &Engine) -> Result<()> {

@@ -102,15 +102,8 @@ impl<T: Operator> ExecutionPlan for OperatorExec<T> {
     }
 }
 
-/// Each execution takes the batches that were set last.
-#[derive(Clone, Default)]
-pub struct StreamSource(Arc<Mutex<Option<Batches>>>);
-
-impl StreamSource {
-    pub fn set_batches(&self, batches: Batches) {
-        *self.0.lock() = Some(batches);
-    }
-}
+#[derive(Clone)]
+struct StreamSource(Arc<Mutex<Option<Batches>>>);
 
 impl Operator for StreamSource {
     const NAME: &str = "StreamExec";

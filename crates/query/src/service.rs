@@ -226,7 +226,7 @@ impl FlightSqlService for QueryService {
             return Err(Status::unauthenticated("the action requires credentials.cluster_secret"));
         }
         match &*action.r#type {
-            RUN_ACTION => return offload::run_statement(&self.engine, &action.body).await.map(Response::new),
+            RUN_ACTION => return offload::run_statement(&self.engine, &action.body).await,
             PROBE_ACTION => offload::check_health(&self.engine).await.map_err(convert_to_status)?,
             _ => self.engine.drop_caches(),
         }

@@ -28,6 +28,14 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Returns the rows at a recent `lsn` with the newest view of it, and with the descriptors of `self`.
+    pub async fn reopen_at(&self, lsn: Lsn) -> Result<Self> {
+        let view = self.client.get_column_store().view_at(lsn).await?;
+        let guard = self.client.hold_snapshot(view.get_lsn());
+        let (client, change_cache, tables) = (self.client.clone(), self.change_cache.clone(), self.tables.clone());
+        Ok(Self { client, change_cache, lsn, schema_lsn: None, tables, view, _guard: guard })
+    }
+
     /// At a watermark, the source needs no page server.
     pub fn get_row_source(&self) -> &dyn RowSource {
         if self.view.get_lsn() == self.lsn { &self.view } else { self }

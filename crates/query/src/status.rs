@@ -8,11 +8,33 @@ pub fn wrap_error(error: impl std::error::Error + Send + Sync + 'static) -> Data
     DataFusionError::External(Box::new(error))
 }
 
+fn find_storage_error(error: &DataFusionError) -> Option<&Error> {
+    if let DataFusionError::External(source) = error.find_root() { source.downcast_ref() } else { None }
+}
+
+/// Returns whether `error` is due to the state of other nodes, not to the statement or the rows.
+pub fn is_transient_error(error: &DataFusionError) -> bool {
+    find_storage_error(error).is_some_and(|error| {
+        use ErrorKind::*;
+        !matches!(
+            error.kind,
+            BelowHorizon | SnapshotTooOld | InvalidInput | Unsupported | LimitExceeded | Corrupt | Internal
+        )
+    })
+}
+
+/// Returns a description without the values of any row.
+pub fn describe_error_kind(error: &DataFusionError) -> String {
+    match (find_storage_error(error), error.find_root()) {
+        (Some(error), _) => format!("{:?}", error.kind),
+        (_, DataFusionError::ResourcesExhausted(message) | DataFusionError::Internal(message)) => message.clone(),
+        _ => "an expression has failed".to_owned(),
+    }
+}
+
 pub fn convert_to_status(error: DataFusionError) -> Status {
     let root = error.find_root();
-    if let DataFusionError::External(source) = root
-        && let Some(Error { kind, message }) = source.downcast_ref()
-    {
+    if let Some(Error { kind, message }) = find_storage_error(&error) {
         let code = match kind {
             ErrorKind::SnapshotTooOld => Code::OutOfRange,
             ErrorKind::InvalidInput => Code::InvalidArgument,

@@ -16,6 +16,11 @@ pub fn get_directory() -> Option<&'static Path> {
     if cfg!(debug_assertions) { DIRECTORY.as_deref() } else { None }
 }
 
+/// Returns true for the first caller after a test has enabled the point `name`, which then injects an error. Deletes the file.
+pub fn take_if_enabled(name: &str) -> bool {
+    get_directory().is_some_and(|directory| std::fs::remove_file(directory.join(name)).is_ok())
+}
+
 /// Blocks the calling thread, also in an asynchronous task, while a test holds it at the point `name`.
 #[inline]
 pub fn pause_if_enabled(name: &str) {

@@ -1,9 +1,10 @@
-//! Sends offloaded statements to the query server that runs the fewest of this client's.
+//! Sends each offloaded statement to the query server that has its partial aggregates, which all clients find by the same
+//! rendezvous hash. A statement that has turned out not to be incremental goes to the one that runs the fewest of this client's.
 //!
 //! A server that fails to answer gets no further statement until a background probe succeeds. So only the statements that
 //! are in progress wait for the timeouts.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -13,16 +14,26 @@ use arrow_flight::flight_service_client::FlightServiceClient;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
-use tonic::{Code, Status, Streaming};
-use waterline_protocol::offload::{NOT_ADMITTED_MESSAGE, OffloadReply, OffloadRequest, PROBE_ACTION, RUN_ACTION};
+use tonic::{Code, Response, Status, Streaming};
+use waterline_protocol::offload::{
+    INCREMENTAL_HEADER, NOT_ADMITTED_MESSAGE, OffloadReply, OffloadRequest, PROBE_ACTION, RUN_ACTION,
+};
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::{Result, error};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// For connecting, for the TLS handshake, and for the reply to a keep-alive.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_REMEMBERED_STATEMENT_COUNT: usize = 16 << 10;
+
+/// Ignores digits, so that the runs of a report with `now()` have one hash.
+fn hash_statement(request: &OffloadRequest) -> u64 {
+    let text: Vec<_> = request.sql.bytes().filter(|byte| !byte.is_ascii_digit() && *byte != b'.').collect();
+    xxh3_64_with_seed(&text, request.tables.iter().map(|table| u64::from(table.id.0)).min().unwrap_or(0))
+}
 
 /// Returns the gRPC endpoint of the query server `node`.
 pub fn build_query_endpoint(config: &ClusterConfig, node: &NodeConfig) -> Result<Endpoint> {
@@ -61,13 +72,13 @@ impl QueryServer {
         })
     }
 
-    async fn call_action(&self, action: Action) -> Result<Streaming<arrow_flight::Result>, Status> {
+    async fn call_action(&self, action: Action) -> Result<Response<Streaming<arrow_flight::Result>>, Status> {
         let mut request = tonic::Request::new(action);
         let token = self.config.with_current(|config| config.credentials.cluster_secret.encode_token());
         let header =
             format!("Bearer {token}").parse().map_err(|_| Status::internal("cluster_secret is not a header value"))?;
         request.metadata_mut().insert("authorization", header);
-        Ok(self.client.clone().do_action(request).await?.into_inner())
+        self.client.clone().do_action(request).await
     }
 
     /// Marks the server as down unless the statement has caused `status`.
@@ -124,6 +135,8 @@ pub struct QueryServers {
     transport: Transport,
     servers_by_address: Mutex<HashMap<String, Arc<QueryServer>>>,
     statement_count: AtomicUsize,
+    /// The hashes of the statements whose last run was not incremental.
+    balanced_statements: Mutex<HashSet<u64>>,
 }
 
 impl QueryServers {
@@ -133,11 +146,12 @@ impl QueryServers {
             transport: transport.clone(),
             servers_by_address: Mutex::default(),
             statement_count: 0.into(),
+            balanced_statements: Mutex::default(),
         }
     }
 
-    /// Returns the configured servers by ascending load. Those with equal loads rotate.
-    fn list_servers(&self) -> Vec<Arc<QueryServer>> {
+    /// Returns the configured servers in the order to try them. Those with equal loads rotate.
+    fn list_servers(&self, statement_hash: u64) -> Vec<Arc<QueryServer>> {
         let nodes = self.transport.list_nodes();
         let mut known_servers = self.servers_by_address.lock();
         known_servers.retain(|address, _| nodes.iter().any(|node| node.address == *address));
@@ -150,15 +164,31 @@ impl QueryServers {
             }
         }
         let mut servers: Vec<_> = known_servers.values().cloned().collect();
+        if !self.balanced_statements.lock().contains(&statement_hash) {
+            servers.sort_by_cached_key(|server| xxh3_64_with_seed(server.name.as_bytes(), statement_hash));
+            return servers;
+        }
         let first_index = self.statement_count.fetch_add(1, Ordering::Relaxed) % servers.len().max(1);
         servers.rotate_left(first_index);
         servers.sort_by_cached_key(|server| Arc::strong_count(&server.load));
         servers
     }
 
+    fn record_path(&self, statement_hash: u64, is_incremental: bool) {
+        let mut hashes = self.balanced_statements.lock();
+        if hashes.len() >= MAX_REMEMBERED_STATEMENT_COUNT {
+            hashes.clear();
+        }
+        match is_incremental {
+            true => hashes.remove(&statement_hash),
+            false => hashes.insert(statement_hash),
+        };
+    }
+
     /// Tries further servers for as long as they turn out to be down.
     pub async fn start_statement(&self, mut request: OffloadRequest) -> Result<OffloadStep> {
-        let servers = self.list_servers();
+        let statement_hash = hash_statement(&request);
+        let servers = self.list_servers(statement_hash);
         if servers.is_empty() {
             return Ok((OffloadReply::NotConfigured, None));
         }
@@ -166,7 +196,9 @@ impl QueryServers {
             let (action, start_time) = (Action::new(RUN_ACTION, postcard::to_stdvec(&request)?), Instant::now());
             let _load = server.load.clone();
             let step = match server.call_action(action).await {
-                Ok(results) => {
+                Ok(response) => {
+                    self.record_path(statement_hash, response.metadata().contains_key(INCREMENTAL_HEADER));
+                    let results = response.into_inner();
                     let statement = OffloadedStatement { server: server.clone(), results: results.into(), _load };
                     Box::new(statement).fetch_reply().await
                 }

@@ -218,11 +218,6 @@ pub(super) struct Block {
 }
 
 impl Block {
-    /// Includes the rows that are not visible.
-    pub fn count_stored_rows(&self) -> usize {
-        self.visible.len()
-    }
-
     fn get_array(&self, column: usize) -> Option<&ArrayRef> {
         self.arrays.binary_search_by_key(&column, |entry| entry.0).ok().map(|index| &self.arrays[index].1)
     }

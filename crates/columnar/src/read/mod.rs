@@ -34,6 +34,6 @@ pub use locator::{RowLocator, VersionProbe};
 pub use lookup::ReserveMemory;
 pub use ordered_scan::OrderedScanOptions;
 pub use packed_rows::SortedRows;
-pub use scan::{Chunk, ChunkId, ChunkVersion, Scan, ScanOptions, find_leading_column};
+pub use scan::{Scan, ScanOptions, find_leading_column};
 pub use spill::{SharedDiskBudget, set_shared_disk_budget, set_spill_limit};
 pub use view::View;

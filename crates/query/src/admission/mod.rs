@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use datafusion::error::Result;
 use futures::FutureExt;
-use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
 use waterline_protocol::offload::NOT_ADMITTED_MESSAGE;
 use waterline_types::error;
@@ -30,7 +29,6 @@ const ADMITTED_POOL_DIVISOR: usize = 2;
 /// A short statement that has returned no row after this time becomes a long one.
 const SHORT_STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PAUSED_STATEMENT_COUNT: usize = 2 * SHARE_COUNT;
-const MAX_REMEMBERED_STATEMENT_COUNT: usize = 4096;
 /// For small statements and for roles without a running one. See [`queue`].
 const EXTRA_SHARE_COUNT: usize = 4;
 /// Each has a thread, also while it waits for shares.
@@ -83,8 +81,6 @@ pub struct Admission {
     short_runtime: Handle,
     long_runtime: Handle,
     share_bytes: f64,
-    /// The hashes of the statements whose last run was short, whatever their estimates.
-    short_statements: Cache<u64, ()>,
 }
 
 impl Admission {
@@ -97,7 +93,6 @@ impl Admission {
             short_runtime,
             long_runtime,
             share_bytes: (pool_bytes / ADMITTED_POOL_DIVISOR / SHARE_COUNT) as f64,
-            short_statements: Cache::new(MAX_REMEMBERED_STATEMENT_COUNT),
         }
     }
 
@@ -147,18 +142,6 @@ impl Admission {
             }
         }
         send.await
-    }
-
-    pub fn record_run(&self, statement_hash: u64, reads_only_cache: bool, duration: Duration) {
-        if reads_only_cache && duration < SHORT_STATEMENT_TIMEOUT / 4 {
-            self.short_statements.insert(statement_hash, ());
-        } else {
-            self.short_statements.remove(&statement_hash);
-        }
-    }
-
-    pub fn was_short(&self, statement_hash: u64) -> bool {
-        self.short_statements.get(&statement_hash).is_some()
     }
 
     pub fn count_waiting_statements(&self) -> usize {

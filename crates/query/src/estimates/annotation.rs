@@ -20,6 +20,8 @@ pub struct Cost {
     /// The rows that joins, aggregates, sorts and windows read.
     pub row_count: f64,
     pub memory_bytes: f64,
+    /// Included in `row_count`.
+    pub result_row_count: f64,
 }
 
 impl Cost {
@@ -40,6 +42,7 @@ pub fn annotate_plan(plan: LogicalPlan) -> Result<(LogicalPlan, Cost)> {
     let mut cost = Cost::default();
     let (plan, estimate) = annotate_subplan(plan, &mut cost)?;
     cost.row_count += estimate.row_count;
+    cost.result_row_count = estimate.row_count;
     Ok((plan, cost))
 }
 

@@ -7,9 +7,10 @@ mod selectivity;
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::Fields;
 use datafusion::common::JoinType;
-use datafusion::datasource::source_as_provider;
+use datafusion::datasource::{MemTable, source_as_provider};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, Sort, TableScan};
 use waterline_columnar::find_leading_column;
 use waterline_types::Value;
@@ -101,7 +102,12 @@ impl Estimate {
 
 fn estimate_scan(scan: &TableScan) -> Option<Estimate> {
     let provider = source_as_provider(&scan.source).ok()?;
-    let table = (&*provider as &dyn std::any::Any).downcast_ref::<SnapshotTable>()?;
+    let provider = &*provider as &dyn std::any::Any;
+    if let Some(result) = provider.downcast_ref::<MemTable>() {
+        let row_count: usize = result.batches[0].try_read().ok()?.iter().map(RecordBatch::num_rows).sum();
+        return Some(Estimate::new(row_count.max(1) as f64));
+    }
+    let table = provider.downcast_ref::<SnapshotTable>()?;
     let table_files =
         table.list_partitions().into_iter().filter_map(|part| table.snapshot.view.get_table_files(part.id));
     let row_count: u64 = table_files.clone().map(|files| files.get_live_row_count()).sum();

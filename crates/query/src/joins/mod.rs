@@ -17,7 +17,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 
 pub use self::filters::{ScanFilter, add_join_filters};
-pub use self::range_boundaries::MIN_RANGE_ROW_COUNT;
+pub use self::range_boundaries::{MIN_RANGE_ROW_COUNT, choose_ranges};
 pub use self::ranges::RangePlanner;
 pub use self::spill::{can_spill_join, execute_spilling_join};
 pub use self::union_branches::partition_union_joins;

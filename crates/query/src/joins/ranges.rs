@@ -44,6 +44,7 @@ fn can_divide_scan(scan: &ScanExec, column: usize) -> bool {
             && files.iter().all(|file| file.get_integer_bounds(position).is_some())
             && table.recent_batches.iter().all(|batch| batch.column(column).null_count() == 0)
     }) && scan.schema.field(column).data_type().is_signed_integer()
+        && scan.value_range.as_ref().is_none_or(|(range_column, _)| *range_column == column)
 }
 
 /// Returns `plan` with one partition, and its scans from left to right, if it can be divided by its output `column`.
@@ -85,19 +86,29 @@ fn build_join_template(join: &HashJoinExec, key: [usize; 2]) -> Option<(Plan, Ve
     Some((template, [left_scans, right_scans].concat()))
 }
 
-/// Returns each file of `scan` with the index of its table and the bounds of `column`.
-fn iter_files((scan, column): &RangeScan) -> impl Iterator<Item = (usize, Arc<DataFile>, RangeInclusive<i64>)> {
+/// Returns the part of `values` that `scan` reads.
+fn restrict_values(scan: &ScanExec, values: &RangeInclusive<i64>) -> RangeInclusive<i64> {
+    let own_values = scan.value_range.as_ref().map_or(values, |(_, own_values)| own_values);
+    *values.start().max(own_values.start())..=*values.end().min(own_values.end())
+}
+
+/// Returns each file of `scan` with the index of its table, and the bounds of `column` and the row count in the part to read.
+fn iter_files((scan, column): &RangeScan) -> impl Iterator<Item = (usize, Arc<DataFile>, RangeInclusive<i64>, u64)> {
+    let count_values = |values: &RangeInclusive<i64>| values.start().abs_diff(*values.end()) as f64 + 1.0;
     scan.scans.iter().enumerate().flat_map(move |(index, table)| {
-        table.files.list_files().into_iter().map(move |file| {
-            let bounds = file.get_integer_bounds(table.positions[*column]).expect("can_divide_scan has checked it");
-            (index, file, bounds)
+        table.files.list_files().into_iter().filter_map(move |file| {
+            let file_bounds =
+                file.get_integer_bounds(table.positions[*column]).expect("can_divide_scan has checked it");
+            let bounds = Some(restrict_values(scan, &file_bounds)).filter(|bounds| !bounds.is_empty())?;
+            let row_count = file.info.row_count as f64 * (count_values(&bounds) / count_values(&file_bounds));
+            Some((index, file, bounds, row_count.ceil() as u64))
         })
     })
 }
 
 fn assign_files(scan: &RangeScan, ranges: &[RangeInclusive<i64>]) -> RangeFiles {
     let mut range_files = vec![Vec::new(); ranges.len()];
-    for (table_index, file, bounds) in iter_files(scan) {
+    for (table_index, file, bounds, _) in iter_files(scan) {
         let find_range = |value| ranges.partition_point(|range| range.end() < value);
         for files in &mut range_files[find_range(bounds.start())..=find_range(bounds.end())] {
             files.push((table_index, file.clone()));
@@ -106,7 +117,7 @@ fn assign_files(scan: &RangeScan, ranges: &[RangeInclusive<i64>]) -> RangeFiles 
     range_files
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct RangePlanner {
     /// For the hash tables of all ranges that run at once.
     pub memory_bytes: usize,
@@ -135,7 +146,7 @@ impl RangePlanner {
     /// Returns `None` if one range would hold all rows.
     fn plan_ranges(&self, template: Plan, scans: Vec<RangeScan>, partition_count: usize) -> Result<Option<Plan>> {
         let files: Vec<_> =
-            scans.iter().flat_map(iter_files).map(|(_, file, bounds)| (bounds, file.info.row_count)).collect();
+            scans.iter().flat_map(iter_files).map(|(.., bounds, row_count)| (bounds, row_count)).collect();
         let row_count = files.iter().map(|(_, row_count)| *row_count as usize).sum::<usize>();
         let row_bytes = scans.iter().map(|(scan, _)| estimate_row_bytes(scan.schema.fields())).max().unwrap_or(1);
         let max_row_count = self.memory_bytes / (partition_count * CONCURRENT_RANGE_COUNT * row_bytes);
@@ -174,7 +185,7 @@ impl Ranges {
                 has_rows.then(|| TableScan { files: table.files.with_files(&files), ..table.clone() })
             };
             let mut scan = scan.with_serial_scans(scan.scans.iter().enumerate().filter_map(restrict_table).collect());
-            scan.value_range = Some((*column, self.ranges[range_index].clone()));
+            scan.value_range = Some((*column, restrict_values(&scan, &self.ranges[range_index])));
             Ok(Transformed::yes(scan.into_plan()))
         };
         add_join_filters(reset_plan_states(self.template.clone().transform_up(restrict_scan)?.data)?)

@@ -141,9 +141,13 @@ fn select_segments(chain: &[Arc<Segment>], base_lsn: Lsn, lsn: Lsn) -> Vec<Arc<S
     segments.iter().take_while(|segment| segment.lsn <= lsn).cloned().collect()
 }
 
-/// Yields, in key order, the newest version of each key in `segments` that is above `base_lsn`.
-pub fn merge_segments(segments: &[Arc<Segment>], base_lsn: Lsn) -> impl Iterator<Item = Change<'_>> + Send {
-    let runs = segments.iter().map(|segment| segment.pages.iter().flat_map(ChangeBatch::iter));
+/// Yields, in key order, the newest version of each selected key in `segments` that is above `base_lsn`.
+pub fn merge_segments<'a>(
+    segments: &'a [Arc<Segment>],
+    base_lsn: Lsn,
+    is_selected: impl Fn(&Change<'a>) -> bool + Copy + Send,
+) -> impl Iterator<Item = Change<'a>> + Send {
+    let runs = segments.iter().map(move |segment| segment.pages.iter().flat_map(ChangeBatch::iter).filter(is_selected));
     runs.kmerge_by(|left, right| (left.key, right.lsn) < (right.key, left.lsn))
         .dedup_by(|newer, older| newer.key == older.key)
         .filter(move |change| change.lsn > base_lsn)
@@ -188,7 +192,8 @@ mod tests {
             let chain: Vec<_> = intervals.map(|(start, end)| build_segment(&records, start, end)).collect();
             let mut segments = select_segments(&chain, base_lsn, lsn);
             segments.push(build_segment(&records, segments.last().map_or(base_lsn, |last| last.lsn), lsn));
-            prop_assert_eq!(merge_segments(&segments, base_lsn).collect_vec(), scan_records(&records, base_lsn, lsn));
+            let merged_changes = merge_segments(&segments, base_lsn, |_| true).collect_vec();
+            prop_assert_eq!(merged_changes, scan_records(&records, base_lsn, lsn));
         }
     }
 }

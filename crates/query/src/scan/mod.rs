@@ -4,19 +4,20 @@
 mod change_cache;
 mod exec;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use datafusion::catalog::Session;
 use datafusion::error::Result;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::{StreamExt, TryStreamExt};
 use waterline_client::SnapshotGuard;
 use waterline_columnar::{ColumnRange, Projection, Scan, ScanOptions, View, convert_rows, get_arrow_type};
 use waterline_protocol::change_batch::Change;
+use waterline_types::key::decode_first_int;
 use waterline_types::{Column, ColumnType, Direction, ErrorKind, KeyRange, Lsn, TableDescriptor, error};
 
 pub use self::change_cache::ChangeCache;
@@ -56,6 +57,21 @@ impl RecentChanges {
     }
 }
 
+/// `ranges` must be ascending and disjoint.
+pub fn contains_value(ranges: &[RangeInclusive<i64>], value: i64) -> bool {
+    ranges.first().is_some_and(|first| *first.start() <= value)
+        && ranges.get(ranges.partition_point(|range| *range.end() < value)).is_some_and(|range| *range.start() <= value)
+}
+
+pub struct ScanRequest {
+    pub ranges: Vec<ColumnRange>,
+    /// The values of the first key component that the caller needs, for [`contains_value`]. It must discard the rows with
+    /// other values, whose changes are not applied.
+    pub key_prefixes: Option<Arc<[RangeInclusive<i64>]>>,
+    pub memory_pool: Arc<dyn MemoryPool>,
+    pub partition_count: usize,
+}
+
 #[derive(Clone)]
 pub struct TableScan {
     pub table: Arc<TableDescriptor>,
@@ -72,8 +88,7 @@ impl TableScan {
         snapshot: &Snapshot,
         table: Arc<TableDescriptor>,
         schema: &SchemaRef,
-        ranges: Vec<ColumnRange>,
-        session: &dyn Session,
+        request: ScanRequest,
     ) -> Result<Self> {
         let find_position = |field: &arrow::datatypes::FieldRef| {
             let position = table.columns.iter().position(|column| !column.is_dropped && column.name == *field.name());
@@ -84,12 +99,12 @@ impl TableScan {
         let positions =
             schema.fields().iter().map(find_position).collect::<Result<Arc<[_]>, _>>().map_err(wrap_error)?;
         let projection = Projection::Columns(positions.iter().copied().collect());
-        let (view, changes) = open_tiers(snapshot, &table, &projection, session).await.map_err(wrap_error)?;
+        let (view, changes) = open_tiers(snapshot, &table, &projection, &request).await.map_err(wrap_error)?;
         let options = ScanOptions {
             projection,
-            ranges,
+            ranges: request.ranges,
             masked_keys: changes.keys.into(),
-            partition_count: session.config().target_partitions(),
+            partition_count: request.partition_count,
             substitute: Some(substitute_value),
             ..Default::default()
         };
@@ -104,7 +119,7 @@ impl TableScan {
 }
 
 /// Returns the representation in `waterline_scalar` of a value that the column files keep beside its column.
-fn substitute_value(column: &Column, text: &[u8]) -> waterline_types::Result<i64> {
+pub fn substitute_value(column: &Column, text: &[u8]) -> waterline_types::Result<i64> {
     match (column.column_type, text) {
         (ColumnType::Date, b"-infinity") => Ok(i32::MIN.into()),
         (ColumnType::Date, b"infinity") => Ok(i32::MAX.into()),
@@ -126,12 +141,12 @@ async fn open_tiers(
     snapshot: &Snapshot,
     table: &TableDescriptor,
     projection: &Projection,
-    session: &dyn Session,
+    request: &ScanRequest,
 ) -> waterline_types::Result<(View, RecentChanges)> {
     let mut view = snapshot.view.clone();
     loop {
         let base_lsn = view.get_lsn();
-        let error = match fetch_changes(snapshot, table, projection, base_lsn, session).await {
+        let error = match fetch_changes(snapshot, table, projection, base_lsn, request).await {
             Err(error) if matches!(error.kind, ErrorKind::BelowHorizon | ErrorKind::LimitExceeded) => error,
             changes => return Ok((view, changes?)),
         };
@@ -154,16 +169,20 @@ async fn fetch_changes(
     table: &TableDescriptor,
     projection: &Projection,
     base_lsn: Lsn,
-    session: &dyn Session,
+    request: &ScanRequest,
 ) -> waterline_types::Result<RecentChanges> {
-    let reservation = MemoryConsumer::new("RecentChanges").register(&session.runtime_env().memory_pool);
+    let reservation = MemoryConsumer::new("RecentChanges").register(&request.memory_pool);
     let mut changes = RecentChanges { keys: Vec::new(), batches: Vec::new(), reservation };
     if base_lsn >= snapshot.lsn {
         return Ok(changes);
     }
     match snapshot.change_cache.fetch_segments(&snapshot.client, table.id, base_lsn, snapshot.lsn).await {
         Ok(segments) => {
-            let mut merged_changes = merge_segments(&segments, base_lsn).peekable();
+            let is_selected = |change: &Change<'_>| {
+                let prefixes = request.key_prefixes.as_ref();
+                prefixes.is_none_or(|ranges| decode_first_int(change.key).is_none_or(|key| contains_value(ranges, key)))
+            };
+            let mut merged_changes = merge_segments(&segments, base_lsn, is_selected).peekable();
             while merged_changes.peek().is_some() {
                 let page: Vec<_> = merged_changes.by_ref().take(MAX_PAGE_CHANGE_COUNT).collect();
                 changes.append_page(table, projection, &page)?;

@@ -40,7 +40,7 @@ use self::relation::{CommonTable, SharedPlans};
 use self::results::{ResultColumns, ResultFormat};
 use self::scope::Scope;
 pub use self::sliding_frame::set_frame_memory_pool;
-pub use self::udf::is_fallible;
+pub use self::udf::{Reduction, build_call, get_call, is_fallible};
 use self::value::{Value, apply_function};
 use crate::catalog::Catalog;
 use crate::engine::Strategy;

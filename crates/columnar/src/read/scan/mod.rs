@@ -1,6 +1,5 @@
 //! Unordered scans that are split into partitions and fetch ahead of their consumer.
 
-mod chunks;
 mod ranges;
 
 use std::collections::VecDeque;
@@ -17,7 +16,6 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, KeyRange, Result, TableDescriptor, TableId, error};
 
-pub use self::chunks::{Chunk, ChunkId, ChunkVersion};
 pub use self::ranges::find_leading_column;
 use super::View;
 use super::block::{Block, Blocks, MAX_BLOCK_BYTES, Output, Selection};
