@@ -91,6 +91,24 @@ class ReadKey(Suite):
         return {}
 
 
+@dataclass
+class ReadScript(Suite):
+    """Runs one script of `reads/`, which checks its own answers."""
+
+    script_name: str
+    DIRECTORY = SUITE_DIRECTORY / "reads"
+
+    def load_tables(self, system: System) -> None:
+        system.run_client("psql", "-Xq", "-vON_ERROR_STOP=1", f"--file={self.DIRECTORY}/schema.sql")
+
+    def run_load(self, system: System, seconds: int) -> Run:
+        script = f"--file={self.DIRECTORY}/{self.script_name}.sql"
+        return self.run_pgbench(system, seconds, "--protocol=prepared", script)
+
+    def build_checks(self, transaction_count: int) -> dict[str, int]:
+        return {}
+
+
 class Checkout(Suite):
     def load_tables(self, system: System) -> None:
         system.run_client("psql", "-Xq", "-vON_ERROR_STOP=1", f"--file={SUITE_DIRECTORY}/checkout_schema.sql")
@@ -140,4 +158,5 @@ SUITES: dict[str, Suite] = {
     "sysbench": Sysbench(64),
     "checkout": Checkout(128),
     "read-key": ReadKey(256),
+    **{f"read-{name}": ReadScript(256, name) for name in ("index", "unique", "join", "range")},
 }

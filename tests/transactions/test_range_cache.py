@@ -5,7 +5,8 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
-from itertools import count
+from functools import partial
+from itertools import chain, count
 
 import psycopg
 import pytest
@@ -249,6 +250,78 @@ def test_cached_reads_equal_uncached_reads_beside_writers(table: Table) -> None:
             [*executor.map(write_rows, [0, 1, 1])]
         finally:
             is_done.set()
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+def test_speculation_reads_cached_ranges_and_sees_each_write(table: Table, is_in_block: bool) -> None:
+    """The cache of an idle node is behind the log, so only the validation can find the phantom."""
+    table.writer.execute("CREATE TABLE counts (id int PRIMARY KEY, total bigint); INSERT INTO counts VALUES (1, 0)")
+    statement = """
+        UPDATE counts SET total = (SELECT count(*) FROM items WHERE owner_id = %(key)s)
+                                  + (SELECT count(*) FROM items WHERE id = %(key)s)
+        WHERE id = 1 RETURNING total"""
+    table.wait_for_subscription(INDEX_QUERY)
+
+    def count_rows(key: int) -> list[Row]:
+        with table.reader.transaction() if is_in_block else nullcontext():
+            return table.reader.execute(statement, {"key": key}).fetchall()
+
+    def runs_without_request(key: int) -> bool:
+        name = "waterline_client_pooled_requests_total"
+        request_count = table.cluster.get_metrics("compute-1")[name]
+        assert count_rows(key) == [(0,)]
+        return table.cluster.get_metrics("compute-1")[name] == request_count
+
+    for key in range(1001, 1007):
+        wait_until(partial(runs_without_request, key), "a speculation on cached ranges")
+        table.writer.execute("INSERT INTO items VALUES (%s, %s, NULL, 0)", [key, -1] if key % 2 else [-key, key])
+        assert count_rows(key) == [(1,)]
+
+
+def test_counting_children_under_the_parents_lock_keeps_a_limit(table: Table) -> None:
+    """No row that a call has read changes, so only the validation of its range orders it after the others."""
+    parent_count, child_limit = 40, 3
+    table.writer.execute(f"""
+        CREATE TABLE children (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), parent_id int);
+        CREATE INDEX ON children (parent_id);
+        CREATE FUNCTION add_child(parent int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM FROM items WHERE id = parent FOR UPDATE;
+            IF (SELECT count(*) FROM children WHERE parent_id = parent) < {child_limit} THEN
+                INSERT INTO children (parent_id) VALUES (parent);
+            END IF;
+        END $$""")
+    table.wait_for_subscription(INDEX_QUERY)
+    compute_indexes = [0, 1] * child_limit
+    barrier = threading.Barrier(len(compute_indexes), timeout=120)
+
+    def add_children(compute_index: int) -> None:
+        with table.connect_node(compute_index) as connection:
+            for parent_id in range(0, 2 * parent_count, 2):
+                connection.execute("SELECT * FROM items WHERE id = %s", [parent_id])
+                connection.execute("SELECT count(*) FROM children WHERE parent_id = %s", [parent_id])
+                barrier.wait()
+                connection.execute("SELECT add_child(%s)", [parent_id])
+
+    with ThreadPoolExecutor(len(compute_indexes)) as executor:
+        [*executor.map(add_children, compute_indexes)]
+    counts = table.writer.execute("SELECT count(*) FROM children GROUP BY parent_id").fetchall()
+    assert counts == [(child_limit,)] * parent_count
+
+
+def test_scan_of_an_own_increment_uses_the_version_that_it_commits(table: Table) -> None:
+    table.writer.execute("""
+        CREATE FUNCTION take_number() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE items SET total = total + 1 WHERE id = 46;
+            RETURN (SELECT max(total) FILTER (WHERE id = 46) FROM items WHERE id BETWEEN 44 AND 48);
+        END $$""")
+    table.wait_for_subscription(RANGE_QUERY)
+
+    def take_numbers(compute_index: int) -> list[int]:
+        with table.connect_node(compute_index) as connection:
+            return [number for _ in range(30) for (number,) in connection.execute("SELECT take_number()")]
+
+    with ThreadPoolExecutor() as executor:
+        assert sorted(chain(*executor.map(take_numbers, [0, 1, 1]))) == list(range(24, 24 + 90))
 
 
 def test_ranges_stay_exact_across_gaps_in_the_change_stream(start_cluster) -> None:

@@ -6,6 +6,7 @@
 //!
 //! **Invariant.** For every write in `(after, through]` and every subscribed kind, [`ScopeLog::get_changes`] returns the
 //! write's scope or invalidates the kind. So the time at which a subscription starts or ends affects only the hit rate.
+//! Likewise [`ScopeLog::is_read_current`] accepts a speculation's read of a scope only if it knows that no commit has written it.
 
 use std::collections::VecDeque;
 
@@ -14,7 +15,8 @@ use smallvec::{SmallVec, smallvec};
 use waterline_types::key::{
     decode_first_int, hash_table_key, hash_table_key_to_u64, skip_components, split_first_component,
 };
-use waterline_types::{Commit, Direction, KeyBuilder, KeyRange, Lsn, SortOrder, TableId};
+use waterline_types::validation_set::CachedRead;
+use waterline_types::{ColumnMask, Commit, Direction, KeyBuilder, KeyRange, Lsn, SortOrder, TableId};
 
 use crate::changed_keys::RecentChanges;
 
@@ -23,6 +25,8 @@ pub const MAX_SCOPE_DEPTH: u8 = 4;
 const BLOCK_BITS: u32 = 5;
 /// A range with more blocks is assigned to the scope that contains them all.
 pub const MAX_BLOCK_COUNT: usize = 32;
+/// Scopes whose hashes are equal modulo this number fail each other's validations.
+const WRITE_SLOT_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ScopeKind {
@@ -43,6 +47,18 @@ impl ScopeKind {
             (start, end, depth) = (start_rest, end_rest, depth + 1);
         }
         Self { table, depth, is_block: false }
+    }
+
+    /// Returns the read of the scope with `hash`, as it was at `valid_lsn`.
+    pub fn build_read(self, hash: u32, valid_lsn: Lsn) -> CachedRead {
+        let columns = ColumnMask::for_scope(self.depth << 1 | u8::from(self.is_block));
+        CachedRead { table: self.table, key_hash: hash, columns, valid_lsn }
+    }
+
+    /// Returns `None` for the read of a row.
+    #[inline]
+    pub fn from_read(read: &CachedRead) -> Option<Self> {
+        read.columns.get_scope_code().map(|code| Self { table: read.table, depth: code >> 1, is_block: code & 1 != 0 })
     }
 
     pub fn is_whole_table(self) -> bool {
@@ -134,11 +150,22 @@ pub struct ScopeChanges {
     pub scopes: Vec<ScopeChange>,
 }
 
+#[derive(Clone, Copy)]
+struct Watch {
+    kind: ScopeKind,
+    /// The kind is recorded above this position.
+    start_lsn: Lsn,
+    /// Each commit above this position has been recorded by its scopes.
+    listed_lsn: Lsn,
+}
+
 /// The leader's history of the written scopes, for the kinds that have a subscriber.
 pub struct ScopeLog {
     capacity: usize,
-    /// Ascending, each with the position above which it is recorded.
-    watches: Vec<(ScopeKind, Lsn)>,
+    /// Ascending by kind.
+    watches: Vec<Watch>,
+    /// By the hash of a scope, its last write. It is empty until a kind is watched.
+    write_lsns: Vec<Lsn>,
     /// No entry above this position was removed.
     base_lsn: Lsn,
     /// A missing hash stands for every scope of the kind.
@@ -147,21 +174,23 @@ pub struct ScopeLog {
 
 impl ScopeLog {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, watches: Vec::new(), base_lsn: Lsn::ZERO, entries: VecDeque::new() }
+        Self { capacity, watches: Vec::new(), write_lsns: Vec::new(), base_lsn: Lsn::ZERO, entries: VecDeque::new() }
     }
 
-    fn find_watch_start(&self, kind: ScopeKind) -> Option<Lsn> {
-        self.watches.binary_search_by_key(&kind, |&(kind, _)| kind).ok().map(|index| self.watches[index].1)
+    fn find_watch(&self, kind: ScopeKind) -> Option<Watch> {
+        self.watches.binary_search_by_key(&kind, |watch| watch.kind).ok().map(|index| self.watches[index])
     }
 
     /// Records only the ascending `kinds` from now on. `lsn` is that of the last commit that was pushed, or higher.
     pub fn set_watched_kinds(&mut self, kinds: impl Iterator<Item = ScopeKind>, lsn: Lsn) {
-        self.watches = kinds.map(|kind| (kind, self.find_watch_start(kind).unwrap_or(lsn))).collect();
+        let get_watch = |kind| self.find_watch(kind).unwrap_or(Watch { kind, start_lsn: lsn, listed_lsn: lsn });
+        self.watches = kinds.map(get_watch).collect();
+        self.write_lsns.resize(if self.watches.is_empty() { 0 } else { WRITE_SLOT_COUNT }, Lsn::ZERO);
     }
 
     fn find_table_watches(&self, table: TableId) -> std::ops::Range<usize> {
-        let start = self.watches.partition_point(|(kind, _)| kind.table < table);
-        start..start + self.watches[start..].iter().take_while(|(kind, _)| kind.table == table).count()
+        let start = self.watches.partition_point(|watch| watch.kind.table < table);
+        start..start + self.watches[start..].iter().take_while(|watch| watch.kind.table == table).count()
     }
 
     /// Returns whether a commit that writes `tables` must be passed to [`Self::push_commit`].
@@ -175,15 +204,17 @@ impl ScopeLog {
         for index in
             commit.tables.iter().flat_map(|&table| self.find_table_watches(table)).collect::<SmallVec<[_; 8]>>()
         {
-            let (kind, _) = self.watches[index];
+            let kind = self.watches[index].kind;
             if !commit.is_plain() || kind.is_whole_table() {
+                self.watches[index].listed_lsn = lsn;
                 self.push_entry((lsn, kind, None));
                 continue;
             }
             let writes = commit.writes.iter().filter(|write| write.table == kind.table);
-            writes
-                .filter_map(|write| kind.hash_scope(write.key))
-                .for_each(|hash| self.push_entry((lsn, kind, Some(hash))));
+            for hash in writes.filter_map(|write| kind.hash_scope(write.key)) {
+                self.write_lsns[hash as usize % WRITE_SLOT_COUNT] = lsn;
+                self.push_entry((lsn, kind, Some(hash)));
+            }
         }
     }
 
@@ -199,13 +230,23 @@ impl ScopeLog {
         self.entries.push_back(entry);
     }
 
+    /// Returns whether `read`, of a row or of a scope, still holds. `changes` must have the same commits.
+    #[inline]
+    pub fn is_read_current(&self, read: &CachedRead, changes: &RecentChanges) -> bool {
+        let Some(kind) = ScopeKind::from_read(read) else { return changes.is_unchanged(read) };
+        changes.get_last_write_lsn(read.table) <= read.valid_lsn
+            || self.find_watch(kind).is_some_and(|watch| {
+                watch.listed_lsn.max(self.write_lsns[read.key_hash as usize % WRITE_SLOT_COUNT]) <= read.valid_lsn
+            })
+    }
+
     /// Returns the changes in `(after, through]` to the ascending `kinds`. `tables` must have every commit through `through`.
     pub fn get_changes(&self, kinds: &[ScopeKind], after: Lsn, through: Lsn, tables: &RecentChanges) -> ScopeChanges {
         let mut changes = ScopeChanges::default();
         if kinds.is_empty() {
             return changes;
         }
-        let is_recorded = |kind| self.find_watch_start(kind).is_some_and(|start| start.max(self.base_lsn) <= after);
+        let is_recorded = |kind| self.find_watch(kind).is_some_and(|watch| watch.start_lsn.max(self.base_lsn) <= after);
         let is_missing = |kind: ScopeKind| tables.get_last_write_lsn(kind.table) > after && !is_recorded(kind);
         changes.invalidated_indexes.extend((0..kinds.len()).filter(|&index| is_missing(kinds[index])));
         let first_index = self.entries.partition_point(|&(lsn, ..)| lsn <= after);

@@ -33,6 +33,9 @@ pub(super) async fn review_subscriptions(
             && let Ok(state) = log.call_leader(&GetControlState).await
         {
             next_version_check = (state.version < ClusterVersion::V6).then(|| Instant::now() + VERSION_POLL_INTERVAL);
+            if next_version_check.is_none() {
+                cache.cache.enable_scope_validation();
+            }
         }
         if next_version_check.is_none() && kinds != sent_kinds && sender.try_send(kinds.clone()).is_ok() {
             subscription_gauge.set(kinds.len() as f64);

@@ -114,11 +114,17 @@ impl Model {
         writer.insert_scan(spec, &builder.finish(), BatchExtent { is_last: rows.len() <= max_count, is_reduced });
     }
 
-    /// Returns whether the cache answered the scan.
-    fn check_scan(&self, cache: &RowCache, spec: &ScanSpec) -> bool {
-        let Some(cached) = cache.read_range(spec.table, &spec.range, &spec.options, spec.lsn) else { return false };
-        let mut expected_rows = self.list_rows(spec);
-        expected_rows.retain(|(key, _)| !cached.remaining_range.contains(key));
+    /// Returns the part of the scan that `cached` answers, at `lsn`.
+    fn list_answered_rows(&self, spec: &ScanSpec, cached: &CachedRows, lsn: Lsn) -> Vec<(&[u8], Lsn)> {
+        let mut rows = self.list_rows(&ScanSpec { lsn, ..spec.clone() });
+        rows.retain(|(key, _)| !cached.remaining_range.contains(key));
+        rows
+    }
+
+    /// Returns the cache's answer to the scan.
+    fn check_scan(&self, cache: &RowCache, spec: &ScanSpec) -> Option<CachedRows> {
+        let cached = cache.read_range(spec.table, &spec.range, &spec.options, spec.lsn)?;
+        let expected_rows = self.list_answered_rows(spec, &cached, spec.lsn);
         let rows: Vec<_> = RowRef::decode_all(cached.rows.as_bytes()).collect();
         assert_eq!(rows.len(), expected_rows.len(), "{spec:?}");
         for (row, (key, lsn)) in rows.into_iter().zip(expected_rows) {
@@ -127,7 +133,7 @@ impl Model {
                 assert_eq!(row.row[usize::from(column)], build_row(lsn)[usize::from(column)], "{spec:?}");
             }
         }
-        true
+        Some(cached)
     }
 }
 
@@ -158,7 +164,7 @@ impl Leader {
 }
 
 /// Fills arrive late and early, subscriptions and leaders change, replies overlap and have gaps, the ring wraps, and a reader
-/// runs on another mapping throughout.
+/// runs on another mapping throughout. Earlier hits are validated at the leader and at the cache.
 #[test]
 fn every_hit_has_the_rows_at_the_requested_position() {
     let mut random = StdRng::seed_from_u64(1);
@@ -169,8 +175,8 @@ fn every_hit_has_the_rows_at_the_requested_position() {
             .saturating_sub(random.random_range(0..20) / 16 * random.random_range(0..30));
         draw_scan(random, lsn)
     };
-    let (mut leader, mut kinds, is_done, mut hit_count) =
-        (Leader::new(Lsn::ZERO), Vec::new(), AtomicBool::new(false), 0);
+    let (mut leader, mut kinds, is_done) = (Leader::new(Lsn::ZERO), Vec::new(), AtomicBool::new(false));
+    let (mut hits, mut validation_count) = (Vec::new(), 0);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             let (cache, mut random) = (RowCache::map_file(&writer.file).unwrap(), StdRng::seed_from_u64(2));
@@ -205,16 +211,31 @@ fn every_hit_has_the_rows_at_the_requested_position() {
             }
             for _ in 0..8 {
                 let spec = draw_recent_scan(&mut random, writer.cache.get_position());
-                if model.check_scan(&writer.cache, &spec) {
-                    hit_count += 1;
-                } else {
-                    model.fill_cache(&writer, &spec, random.random());
+                match model.check_scan(&writer.cache, &spec) {
+                    Some(cached) => hits.push((spec, cached)),
+                    None => model.fill_cache(&writer, &spec, random.random()),
+                }
+            }
+            for (spec, cached) in hits.iter().rev().step_by(7).take(4) {
+                let is_valid_at_leader =
+                    cached.reads.iter().all(|read| leader.scopes.is_read_current(read, &leader.changes));
+                let results = [
+                    (is_valid_at_leader, leader.lsn),
+                    (writer.validate_reads(&cached.reads), writer.cache.get_position()),
+                ];
+                for (_, lsn) in results.into_iter().filter(|&(is_valid, lsn)| is_valid && lsn > spec.lsn) {
+                    assert_eq!(
+                        model.list_answered_rows(spec, cached, lsn),
+                        model.list_answered_rows(spec, cached, spec.lsn)
+                    );
+                    validation_count += 1;
                 }
             }
         }
     });
     assert!(writer.cache.get_age(0) > 10 * writer.cache.get_ring().len() as u64, "the ring has not wrapped");
-    assert!(hit_count > 3000, "only {hit_count} scans hit the cache");
+    assert!(hits.len() > 3000, "only {} scans hit the cache", hits.len());
+    assert!(validation_count > 3000, "only {validation_count} validations passed");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
 use waterline_protocol::changed_keys::{ChangedItem, RecentChanges};
 use waterline_protocol::key_scopes::{ScopeChanges, ScopeKind};
+use waterline_types::validation_set::CachedRead;
 use waterline_types::{ColumnMask, Direction, KeyRange, Lsn, TableId, Write, WriteBatch};
 
 use super::ranges::{RangeEntry, StoredRange, get_kind_slot};
@@ -148,6 +149,19 @@ impl RowCacheWriter {
         })
     }
 
+    /// Returns whether `read`, of a row or of a scope, holds through the cache's position.
+    pub(super) fn is_read_current(&self, state: &WriterState, read: &CachedRead) -> bool {
+        let Some(kind) = ScopeKind::from_read(read) else { return state.changes.is_unchanged(read) };
+        state.ranges.kinds.iter_table_kinds(kind.table).contains(&kind)
+            && self.is_scope_unchanged(&state.ranges, kind, read.key_hash, read.valid_lsn)
+    }
+
+    /// `kind` must be tracked.
+    fn is_scope_unchanged(&self, state: &RangeState, kind: ScopeKind, hash: u32, after: Lsn) -> bool {
+        self.cache.get_range_floor(kind) <= after
+            && state.changes.get_changed_columns(kind.table, hash, after) == ColumnMask::EMPTY
+    }
+
     fn raise_kind_floor(&self, kind: ScopeKind, lsn: Lsn) {
         self.cache.get_kind_floor(kind).fetch_max(lsn.0, Ordering::Relaxed);
     }
@@ -164,13 +178,10 @@ impl RowCacheWriter {
         let (cache, kind, position) = (&self.cache, entry.kind, self.cache.get_position());
         let max_bytes = MAX_RANGE_ENTRY_BYTES.min(cache.get_ring().len() * WORD_BYTES / 8);
         let fits = |entry: &RangeEntry| entry.range.start.len() + entry.range.end.len() + entry.rows.len() <= max_bytes;
-        let Some(tracked) = state.ranges.kinds.find_kind(kind) else { return };
-        if !(cache.get_range_floor(kind)..=position).contains(&read_lsn)
-            || state.ranges.changes.get_changed_columns(kind.table, hash, read_lsn) != ColumnMask::EMPTY
-            || !fits(&entry)
-        {
+        if read_lsn > position || !self.is_scope_unchanged(&state.ranges, kind, hash, read_lsn) || !fits(&entry) {
             return;
         }
+        let Some(tracked) = state.ranges.kinds.find_kind(kind) else { return };
         tracked.last_fill_lsn = position;
         let (mut free_slot, mut other_entries) = (None, SmallVec::<[_; MAX_ENTRIES_PER_SCOPE]>::new());
         for StoredRange { slot, offset, header, entry: old } in cache.iter_ranges(kind.table, hash) {

@@ -7,10 +7,15 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use waterline_protocol::key_scopes::{MAX_BLOCK_COUNT, MAX_SCOPE_DEPTH, ScopeKind};
+use waterline_types::validation_set::CachedRead;
 use waterline_types::{ColumnMask, Direction, KeyRange, Lsn, TableId, varint};
 
-use super::{ENTRY_HEADER_WORDS, EntryHeader, KIND_FLOORS_INDEX, KIND_HITS_INDEX, KIND_SLOT_COUNT, RowCache};
+use super::{
+    CONTENTION_WINDOW, Conflict, ENTRY_HEADER_WORDS, EntryHeader, KIND_FLOORS_INDEX, KIND_HITS_INDEX, KIND_SLOT_COUNT,
+    RowCache, SCOPE_VALIDATION_INDEX,
+};
 use crate::row_batch::RowBatchBuilder;
 use crate::{RowBatch, RowRef, ScanOptions};
 
@@ -65,6 +70,8 @@ pub struct CachedRows {
     pub rows: RowBatch,
     /// The keys that follow. Unless it is empty, `rows` has at least as many rows as the scan expects.
     pub remaining_range: KeyRange,
+    /// The scopes that `rows` depend on.
+    pub reads: SmallVec<[CachedRead; 4]>,
 }
 
 impl ScanOptions {
@@ -126,6 +133,27 @@ impl RowCache {
         read_scopes(ScopeKind { is_block: true, ..kind }).or_else(|| read_scopes(kind))
     }
 
+    /// Like `read_range` at the cache's position, if the result's reads can be validated and are likely to pass.
+    pub(crate) fn read_newest_range(
+        &self,
+        table: TableId,
+        range: &KeyRange,
+        options: &ScanOptions,
+    ) -> Option<CachedRows> {
+        if self.get_words()[SCOPE_VALIDATION_INDEX].load(Ordering::Relaxed) == 0 {
+            return None;
+        }
+        let is_contended =
+            |read: &CachedRead| self.has_conflict_within(|| read.key_hash, Conflict::Read, CONTENTION_WINDOW);
+        self.read_range(table, range, options, self.get_position())
+            .filter(|cached| !cached.reads.iter().any(is_contended))
+    }
+
+    /// Lets speculations read ranges. The cluster's version must be at least 6.
+    pub fn enable_scope_validation(&self) {
+        self.get_words()[SCOPE_VALIDATION_INDEX].store(1, Ordering::Relaxed);
+    }
+
     /// Returns whether `key` is known to have no row at `lsn`.
     pub(crate) fn is_key_absent(&self, table: TableId, key: &[u8], lsn: Lsn) -> bool {
         let cached = self.read_range(table, &KeyRange::for_key(key), &ScanOptions::default(), lsn);
@@ -135,7 +163,7 @@ impl RowCache {
     fn read_scopes(&self, kind: ScopeKind, mut range: KeyRange, options: &ScanOptions, lsn: Lsn) -> Option<CachedRows> {
         let (direction, columns) = (options.direction, options.get_column_mask());
         let expected_count = options.row_count_hint.map_or(usize::MAX, |count| count.max(1) as usize);
-        let (mut builder, mut row_count) = (RowBatchBuilder::default(), 0);
+        let (mut builder, mut row_count, mut reads) = (RowBatchBuilder::default(), 0, SmallVec::new());
         for _ in 0..2 * MAX_BLOCK_COUNT {
             let is_usable = |StoredRange { header, entry, .. }: &StoredRange<'_>| {
                 entry.has_scan_start(&range, direction)
@@ -144,8 +172,9 @@ impl RowCache {
             };
             let hash = kind.hash_scan_start(&range, direction);
             let stored = hash.and_then(|hash| self.iter_ranges(kind.table, hash).find(is_usable));
-            let Some(StoredRange { slot, offset, entry, .. }) = stored else { break };
+            let Some(StoredRange { slot, offset, header, entry }) = stored else { break };
             self.record_reference(slot, offset);
+            reads.push(entry.kind.build_read(header.key_hash, lsn));
             let rows = entry.iter_rows().filter(|row| range.contains(row.key)).inspect(|_| row_count += 1);
             if direction == Direction::Forward {
                 rows.for_each(|row| builder.push(row));
@@ -160,7 +189,7 @@ impl RowCache {
         }
         (range.is_empty() || row_count >= expected_count).then(|| {
             self.get_hit_counts()[get_kind_slot(kind)].fetch_add(1, Ordering::Relaxed);
-            CachedRows { rows: builder.finish(), remaining_range: range }
+            CachedRows { rows: builder.finish(), remaining_range: range, reads }
         })
     }
 }
