@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use hdrhistogram::Histogram;
 use tokio::task::JoinSet;
-use waterline_protocol::log::{HEARTBEAT_INTERVAL, SessionHeartbeat};
+use waterline_protocol::log::HEARTBEAT_INTERVAL;
+use waterline_protocol::marks::{MarkRows, Marks, SubmitConditional, SyncMarks};
 use waterline_protocol::{ClusterConfig, InvalidationFeed, LogClient};
 use waterline_types::{ErrorKind, Lsn, Record, SessionId, TransactionId};
 
@@ -25,6 +26,8 @@ pub struct Schedule {
     /// While it is set, the load continues after `period`.
     pub has_pending_faults: Arc<AtomicBool>,
     pub concurrency: u32,
+    /// The share of the transactions that mark their rows, as a holder of locks does.
+    pub marked_fraction: f64,
     /// Seconds between the starts of one slot's transactions, or `None` for a closed loop.
     pub mean_interval: Option<f64>,
 }
@@ -58,6 +61,7 @@ struct Gateway {
     generator: RefCell<Generator>,
     /// The position through which the subscription has delivered the changes.
     cache_lsn: Cell<Lsn>,
+    is_generation_enabled: Cell<bool>,
     measurements: RefCell<Measurements>,
 }
 
@@ -65,7 +69,9 @@ pub async fn run_gateway(config: Arc<ClusterConfig>, schedule: Schedule, generat
     let log = connect_to_log(&config)?;
     let session = open_session(&log).await?;
     let (generator, cache_lsn) = (generator.into(), Lsn(session.0).into());
-    let gateway = Rc::new(Gateway { log, session, schedule, generator, cache_lsn, measurements: RefCell::default() });
+    let (is_generation_enabled, measurements) = Default::default();
+    let gateway =
+        Rc::new(Gateway { log, session, schedule, generator, cache_lsn, is_generation_enabled, measurements });
     let mut slots = JoinSet::new();
     (0..gateway.schedule.concurrency).for_each(|slot| _ = slots.spawn_local(gateway.clone().run_slot(slot)));
     tokio::select! {
@@ -77,11 +83,32 @@ pub async fn run_gateway(config: Arc<ClusterConfig>, schedule: Schedule, generat
 }
 
 impl Gateway {
+    /// No page server grants locks here, so a report is empty.
     async fn send_heartbeats(&self) -> Result<()> {
+        let mut request = SyncMarks { session: self.session, report: None };
         loop {
-            self.log.call_leader(&SessionHeartbeat(self.session)).await?;
-            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            let status = self.log.call_leader(&request).await?;
+            self.is_generation_enabled.set(status.generation.is_enabled);
+            request.report = status.needs_report.then(|| (status.generation, Vec::new()));
+            if !status.needs_report {
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            }
         }
+    }
+
+    async fn commit_transaction(&self, transaction: TransactionId) -> waterline_types::Result<Lsn> {
+        let is_enabled = self.is_generation_enabled.get();
+        let is_lock_free = is_enabled && !rand::random_bool(self.schedule.marked_fraction);
+        let mut request = self.generator.borrow_mut().generate_commit(transaction, self.cache_lsn.get(), is_lock_free);
+        if is_lock_free {
+            return Ok(self.log.submit_commit(&mut request).await?.lsn);
+        }
+        let SubmitConditional { commit, conditions, .. } = request;
+        if is_enabled {
+            let marks = Marks { rows: conditions.locks[..].into(), ..Marks::default() };
+            self.log.call_leader(&MarkRows { transaction, marks, is_granted: true }).await?;
+        }
+        Ok(self.log.submit(Record::Commit(commit)).await?.lsn)
     }
 
     async fn follow_changes(&self) {
@@ -103,12 +130,11 @@ impl Gateway {
                 break;
             }
             let transaction = TransactionId { session: self.session, slot, sequence };
-            let commit = self.generator.borrow_mut().generate_commit(transaction, self.cache_lsn.get());
-            let result = self.log.submit(Record::Commit(commit)).await;
+            let result = self.commit_transaction(transaction).await;
             let (now, mut measurements) = (Instant::now(), self.measurements.borrow_mut());
             match result {
-                Ok(response) => {
-                    measurements.acknowledged.add_commit(transaction, response.lsn);
+                Ok(lsn) => {
+                    measurements.acknowledged.add_commit(transaction, lsn);
                     if period.contains(&now) {
                         measurements.latencies_us.record((now - start).as_micros() as u64)?;
                     }

@@ -49,6 +49,9 @@ struct Options {
     page_servers: u8,
     #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1..))]
     customers: u32,
+    /// The percentage of transactions that mark their rows first, as a holder of locks does. The others commit lock-free.
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(..=100))]
+    marked_percent: u8,
     /// Commits per second, with Poisson arrivals. Latency is then measured from the scheduled start.
     #[arg(long)]
     rate: Option<f64>,
@@ -113,6 +116,7 @@ async fn run_benchmark(options: &Options, mut nodes: LogNodes) -> Result<()> {
         period: start..start + Duration::from_secs(options.seconds),
         has_pending_faults: Arc::new(AtomicBool::new(!options.faults.is_empty())),
         concurrency: options.concurrency,
+        marked_fraction: f64::from(options.marked_percent) / 100.0,
         mean_interval: options.rate.map(|rate| f64::from(options.gateways * options.concurrency) / rate),
     };
     let spawn_gateway = |index| {

@@ -14,7 +14,8 @@ use waterline_protocol::{ClusterConfig, NodeContext};
 pub const LOG_NODE_COUNT: usize = 3;
 const CONFIG_NAME: &str = "cluster.toml";
 /// What a node chooses by itself if its address is not a loopback address.
-const REMOTE_SETTINGS: [(&str, &str); 2] = [("request_batching", "'always'"), ("log_threads", "3")];
+const REMOTE_SETTINGS: [(&str, &str); 3] =
+    [("request_batching", "'always'"), ("log_threads", "4"), ("lock_free_commits", "true")];
 
 pub struct LogNodes {
     /// The log nodes come first.

@@ -6,6 +6,8 @@ use std::time::SystemTime;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use waterline_protocol::marks::{Conditions, MAX_MARK_WAIT_MS, RowLock, SubmitConditional};
+use waterline_protocol::page::LockMode;
 use waterline_types::increment::{ColumnChange, Increment};
 use waterline_types::key::hash_table_key;
 use waterline_types::record::CatalogChange;
@@ -52,6 +54,8 @@ struct Draft {
     validation_set: Box<ValidationSet>,
     reads: CachedReads,
     cache_lsn: Lsn,
+    is_lock_free: bool,
+    conditions: Conditions,
 }
 
 fn encode_key(components: &[i64]) -> KeyBuilder {
@@ -72,8 +76,14 @@ impl Draft {
         if !self.commit.tables.contains(&table) {
             self.commit.tables.push(table);
         }
-        let lock_epoch = (ShardId::for_key(key.as_bytes()), Epoch(0));
-        if !self.commit.lock_epochs.contains(&lock_epoch) {
+        if replaced != Replaced::Nothing {
+            let mode = if table == CUSTOMERS { LockMode::Increment } else { LockMode::NoKeyUpdate };
+            self.conditions.locks.push(RowLock { table, key_hash: hash_table_key(table, key.as_bytes()), mode });
+        }
+        // An inserted key has a reservation.
+        let (lock_epoch, is_deferred) =
+            ((ShardId::for_key(key.as_bytes()), Epoch(0)), self.is_lock_free && replaced != Replaced::Nothing);
+        if !is_deferred && !self.commit.lock_epochs.contains(&lock_epoch) {
             self.commit.lock_epochs.push(lock_epoch);
         }
     }
@@ -93,7 +103,13 @@ impl Generator {
     }
 
     /// 70% place an order, 25% update an order's status, and 5% refund one. `cache_lsn` is the row cache's position.
-    pub fn generate_commit(&mut self, transaction: TransactionId, cache_lsn: Lsn) -> Commit {
+    /// The conditions have the locks of the updated rows, also if the commit is not to be lock-free.
+    pub fn generate_commit(
+        &mut self,
+        transaction: TransactionId,
+        cache_lsn: Lsn,
+        is_lock_free: bool,
+    ) -> SubmitConditional {
         let schema_lsn = self.schema_lsn;
         let mut draft = Draft {
             commit: Commit { transaction, schema_lsn, ..Commit::default() },
@@ -101,6 +117,8 @@ impl Generator {
             validation_set: Box::new(ValidationSet { can_renew_epochs: true, ..ValidationSet::default() }),
             reads: CachedReads { schema_lsn, ..CachedReads::default() },
             cache_lsn,
+            is_lock_free,
+            conditions: Conditions { max_wait_ms: MAX_MARK_WAIT_MS, ..Conditions::default() },
         };
         let customer_id = self.choose_customer();
         match self.random.random_range(0..100) {
@@ -109,7 +127,9 @@ impl Generator {
             _ => self.refund_order(&mut draft, customer_id),
         }
         draft.validation_set.cached_reads = Some(draft.reads);
-        Commit { writes: draft.writes.finish(), validation_set: Some(draft.validation_set), ..draft.commit }
+        let commit =
+            Commit { writes: draft.writes.finish(), validation_set: Some(draft.validation_set), ..draft.commit };
+        SubmitConditional { commit, conditions: draft.conditions, is_first_attempt: true }
     }
 
     /// The distribution is that of `workload/function/place_order.sql`.
@@ -189,10 +209,13 @@ impl Generator {
 
     /// Replaces a recent order, and returns its id.
     fn update_order(&mut self, draft: &mut Draft, customer_id: i64) -> i64 {
-        let age = self.random.random_range(0..2000) * self.id_step;
+        let age = self.random.random_range(0..20_000) * self.id_step;
         let (line_count, subtotal) = (self.random.random_range(1..=5), self.random.random_range(500..100_000));
         let (id, replaced) = (self.last_id - age, Lsn(draft.cache_lsn.0.saturating_sub(age as u64).max(1)));
         self.build_order_row(id, customer_id, line_count, subtotal, "paid");
+        if draft.is_lock_free {
+            draft.add_read(ORDERS, id, ColumnMask::ALL);
+        }
         draft.add_write(ORDERS, &[id], Replaced::Version(replaced), self.row.as_bytes());
         draft.validation_set.changed_columns.push(ColumnMask::for_updated_columns([3, 5]));
         id
