@@ -86,15 +86,21 @@ impl WriteBatch {
         self.0.is_empty()
     }
 
+    /// Returns each write's shard and its part of the buffer.
+    pub fn iter_encoded(&self) -> impl Iterator<Item = (ShardId, &[u8])> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let (start, write) = (rest, Write::decode(&mut rest)?);
+            Some((write.shard, &start[..start.len() - rest.len()]))
+        })
+    }
+
     #[must_use]
     pub fn filter_by_shard(&self, shards: &ShardSet) -> WriteBatch {
-        let (mut rest, mut bytes) = (&self.0[..], Vec::new());
-        while let (start, Some(write)) = (rest, Write::decode(&mut rest)) {
-            if shards.contains(write.shard) {
-                bytes.reserve(start.len());
-                bytes.extend_from_slice(&start[..start.len() - rest.len()]);
-            }
-        }
+        let mut bytes = Vec::new();
+        self.iter_encoded()
+            .filter(|(shard, _)| shards.contains(*shard))
+            .for_each(|(_, write)| bytes.extend_from_slice(write));
         WriteBatch(bytes.into())
     }
 }
@@ -137,6 +143,14 @@ impl WriteBatchBuilder {
 
     pub fn get_byte_count(&self) -> usize {
         self.bytes.len()
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
     }
 
     /// Returns the batch and leaves the builder empty.

@@ -5,13 +5,14 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use waterline_protocol::batch::{BatchEncoder, Compression, decode_batch};
+use waterline_protocol::batch::{BatchEncoder, Compression};
 use waterline_protocol::log::{FeedFilter, Fetch};
 use waterline_types::job::FileBlock;
 use waterline_types::record::{Attachment, CatalogChange};
 use waterline_types::{ClusterVersion, Commit, Intent, Lsn, Record, Result, SHARD_COUNT, ShardSet, error};
 
 use super::feed::StoredBatch;
+use super::split_batch::{SplitBatch, SplitRecord};
 
 /// A reader of more shards than this gets the stored batches, since filtering would cost more than it saves.
 const MAX_FILTERED_SHARD_COUNT: usize = SHARD_COUNT * 3 / 8;
@@ -21,7 +22,7 @@ const MAX_DECODED_BYTES: usize = 4 << 20;
 const MIN_TASK_BYTES: usize = 32 << 10;
 
 /// The records of a batch, once the first reader has decoded them.
-type DecodedBatch = Arc<OnceLock<Result<Vec<Record>>>>;
+type DecodedBatch = Arc<OnceLock<Result<SplitBatch>>>;
 
 #[derive(Default)]
 struct DecodedBatches {
@@ -79,16 +80,20 @@ impl BatchFilter {
         let mut encoder = BatchEncoder::new(after, ClusterVersion(last_header.version).max(ClusterVersion::FIRST));
         for batch in batches {
             let decoded_batch = self.get_decoded_batch(batch);
-            let records = decoded_batch.get_or_init(|| {
-                let mut records = Vec::new();
-                decode_batch(&batch.payload, |_, record| records.push(record)).map(|_| records)
-            });
-            let lsns = (batch.header.after.0 + 1..).map(Lsn);
-            for (lsn, record) in lsns.zip(records.as_ref().map_err(Clone::clone)?).filter(|(lsn, _)| *lsn > after) {
-                let record = match &request.filter {
-                    FeedFilter::All => Some(record.clone()),
-                    FeedFilter::Shards(shards) => filter_record(record, shards),
-                    FeedFilter::Notifications => extract_notifications(record),
+            let result = decoded_batch.get_or_init(|| SplitBatch::decode(&batch.payload, batch.header.body_bytes));
+            let (split_batch, lsns) = (result.as_ref().map_err(Clone::clone)?, (batch.header.after.0 + 1..).map(Lsn));
+            for (lsn, record) in lsns.zip(&split_batch.records).filter(|(lsn, _)| *lsn > after) {
+                let record = match (&request.filter, record) {
+                    (FeedFilter::All, _) => unreachable!("the stored batches need no filter"),
+                    (FeedFilter::Shards(shards), SplitRecord::Commit(commit)) => {
+                        if let Some(encode) = split_batch.filter_commit(commit, shards) {
+                            encoder.push_encoded(lsn, encode);
+                        }
+                        continue;
+                    }
+                    (FeedFilter::Shards(shards), SplitRecord::Other(record)) => filter_record(record, shards),
+                    (FeedFilter::Notifications, SplitRecord::Commit(_)) => None,
+                    (FeedFilter::Notifications, SplitRecord::Other(record)) => extract_notifications(record),
                 };
                 record.into_iter().for_each(|record| _ = encoder.push_record(lsn, &record));
             }
@@ -166,8 +171,10 @@ fn filter_record(record: &Record, shards: &ShardSet) -> Option<Record> {
 
 #[cfg(test)]
 mod tests {
-    use waterline_protocol::batch::BatchHeader;
-    use waterline_types::{Epoch, Replaced, ShardId, TableId, Write};
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use waterline_protocol::batch::{BatchHeader, decode_batch};
+    use waterline_types::{Epoch, Replaced, SessionId, ShardId, TableId, TransactionId, Write};
 
     use super::*;
 
@@ -206,6 +213,42 @@ mod tests {
             let header = decode_batch(&filtered[0], |lsn, record| records.push((lsn.0, record))).unwrap();
             assert_eq!((header.after, header.get_through_lsn(), &records), (Lsn(1), Lsn(5), &expected));
         }
+    }
+
+    #[tokio::test]
+    async fn a_split_commit_is_filtered_as_its_record_is() {
+        let mut random = StdRng::seed_from_u64(1);
+        let draw_commit = |_| {
+            let draw_shards = |random: &mut StdRng| {
+                Vec::from_iter((0..random.random_range(0..4)).map(|_| ShardId(random.random_range(0..4))))
+            };
+            let row = vec![7; random.random_range(0..200)];
+            let build_write = |shard| Write { shard, ..Write::new(TableId(100), b"a", Replaced::Unknown, Some(&row)) };
+            let transaction =
+                TransactionId { session: SessionId(random.random()), slot: random.random(), sequence: random.random() };
+            Record::Commit(Commit {
+                transaction,
+                lock_epochs: draw_shards(&mut random).into_iter().map(|shard| (shard, Epoch(300))).collect(),
+                tables: (0..random.random_range(0..200)).map(TableId).collect(),
+                schema_lsn: Lsn(random.random()),
+                writes: draw_shards(&mut random).into_iter().map(build_write).collect(),
+                predecessor: random.random_bool(0.5).then_some(transaction),
+                attachments: Vec::from_iter(random.random_bool(0.5).then(|| Attachment::Changes(row.clone().into()))),
+                ..Commit::default()
+            })
+        };
+        let all_records: Vec<_> = (1..=300).map(Lsn).zip((0..).map(draw_commit)).collect();
+        let mut encoder = BatchEncoder::new(Lsn::ZERO, ClusterVersion::V6);
+        all_records.iter().for_each(|(lsn, record)| _ = encoder.push_record(*lsn, record));
+        let payload = encoder.finish_batch(Lsn(300), 0).compress(Compression::Fast);
+        let shards = [ShardId(1), ShardId(3)].into_iter().collect();
+        let request = Fetch { after: Lsn::ZERO, filter: FeedFilter::Shards(shards), max_bytes: 0, pause_ms: 0 };
+        let batch = StoredBatch { header: BatchHeader::decode(&payload).unwrap().0, payload };
+        let (filtered, mut records) =
+            (Arc::<BatchFilter>::default().filter_batches(&request, vec![batch]).await.unwrap(), Vec::new());
+        decode_batch(&filtered[0], |lsn, record| records.push((lsn, record))).unwrap();
+        let expected = all_records.iter().filter_map(|(lsn, record)| Some((*lsn, filter_record(record, &shards)?)));
+        assert_eq!(records, Vec::from_iter(expected));
     }
 
     #[tokio::test]

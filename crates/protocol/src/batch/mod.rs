@@ -11,7 +11,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use waterline_types::versions::{check_readable_version, decode_prefix};
-use waterline_types::{ClusterVersion, Lsn, Record, Result, error};
+use waterline_types::{ClusterVersion, Lsn, Record, Result, error, varint};
 use zstd::bulk::{Compressor, Decompressor};
 
 use self::transposition::{restore_body, transpose_body};
@@ -154,12 +154,18 @@ impl BatchEncoder {
 
     /// Appends `record` and returns its encoded size. `lsn` must increase.
     pub fn push_record(&mut self, lsn: Lsn, record: &Record) -> usize {
-        let (previous_size, skipped_count) = (self.body.len(), lsn.0 - self.last_lsn.0 - 1);
-        postcard::to_io(&(skipped_count, record), &mut self.body).expect("encoding into a vector cannot fail");
+        self.commit_count += usize::from(matches!(record, Record::Commit(_)));
+        self.push_encoded(lsn, |body| _ = postcard::to_io(record, body).expect("encoding into a vector cannot fail"))
+    }
+
+    /// Likewise for the record that `encode` appends. It does not count toward compression by column.
+    pub fn push_encoded(&mut self, lsn: Lsn, encode: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let previous_size = self.body.len();
+        varint::write_u64(&mut self.body, lsn.0 - self.last_lsn.0 - 1);
+        encode(&mut self.body);
         self.last_lsn = lsn;
         let size = self.body.len() - previous_size;
         self.record_sizes.push(size);
-        self.commit_count += usize::from(matches!(record, Record::Commit(_)));
         size
     }
 

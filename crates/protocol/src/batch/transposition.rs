@@ -19,7 +19,6 @@ use super::columns::{ColumnReader, ColumnWriter, decompress_columns};
 
 /// More columns take more memory and time than they save bytes.
 const MAX_COLUMN_COUNT: usize = 4096;
-const TYPICAL_COMMIT_BYTES: usize = 512;
 
 // The groups of columns.
 /// Whether a record is a commit, and its bytes after [`CommitHead`].
@@ -143,6 +142,7 @@ struct Restorer<'a> {
     tables: Vec<TableId>,
     key: KeyBuilder,
     row: RowBuilder,
+    writes: WriteBatchBuilder,
     body: Vec<u8>,
     body_bytes: usize,
 }
@@ -155,6 +155,7 @@ pub(super) fn restore_body(compressed: &[u8], body_bytes: usize) -> Option<Vec<u
         tables: Vec::new(),
         key: KeyBuilder::new(),
         row: RowBuilder::new(),
+        writes: WriteBatchBuilder::default(),
         body: Vec::with_capacity(body_bytes),
         body_bytes,
     };
@@ -177,17 +178,17 @@ impl Restorer<'_> {
         let read_lock = |_| self.columns.read_numbers(LOCK_GROUP).map(|[shard, epoch]| (shard as u8, epoch));
         let lock_epochs = (0..lock_count).map(read_lock).collect::<Option<_>>()?;
         self.columns.forget_values();
-        let mut writes = WriteBatchBuilder::with_capacity(TYPICAL_COMMIT_BYTES);
+        self.writes.clear();
         for _ in 0..write_count {
-            writes.push(self.read_write()?);
-            if writes.get_byte_count() > self.body_bytes {
+            self.restore_write()?;
+            if self.writes.get_byte_count() > self.body_bytes {
                 return None;
             }
         }
         let transaction = [session, slot, sequence];
         let head = CommitHead { skipped_count, variant_index: 0, transaction, lock_epochs, tables, schema_lsn };
         postcard::to_io(&head, &mut self.body).ok()?;
-        varint::write_bytes(&mut self.body, writes.finish().as_bytes());
+        varint::write_bytes(&mut self.body, self.writes.as_bytes());
         Some(())
     }
 
@@ -199,7 +200,7 @@ impl Restorer<'_> {
         Some((table_index, *self.tables.get(table_index)?))
     }
 
-    fn read_write(&mut self) -> Option<Write<'_>> {
+    fn restore_write(&mut self) -> Option<()> {
         let (table_index, table) = self.read_table()?;
         let [write_group, key_group, row_group] = get_table_groups(table_index);
         let [component_count, value_count, has_row, replaced] = self.columns.read_numbers(write_group)?;
@@ -220,6 +221,7 @@ impl Restorer<'_> {
             1 => Replaced::Unknown,
             _ => Replaced::Version(Lsn(replaced - 2)),
         };
-        Some(Write::new(table, self.key.as_bytes(), replaced, (has_row != 0).then(|| self.row.as_bytes())))
+        self.writes.push(Write::new(table, self.key.as_bytes(), replaced, (has_row != 0).then(|| self.row.as_bytes())));
+        Some(())
     }
 }

@@ -28,24 +28,35 @@ const MAX_SCORE: u32 = 72;
 type NodeMask = u64;
 const _: () = assert!(MAX_NODE_COUNT <= NodeMask::BITS as usize);
 
+#[derive(Default)]
+struct Findings {
+    slow_nodes: AtomicU64,
+    /// In the last round.
+    timely_nodes: AtomicU64,
+}
+
 pub(super) struct FollowerMonitor {
-    slow_nodes: Arc<AtomicU64>,
+    findings: Arc<Findings>,
     /// Aborted with the monitor.
     _task: JoinSet<()>,
 }
 
 impl FollowerMonitor {
     pub fn spawn_task(directory: Arc<Directory>) -> Self {
-        let slow_nodes = Arc::<AtomicU64>::default();
-        Self { _task: JoinSet::from_iter([compare_followers(directory, slow_nodes.clone())]), slow_nodes }
+        let findings = Arc::<Findings>::default();
+        Self { _task: JoinSet::from_iter([compare_followers(directory, findings.clone())]), findings }
     }
 
     pub fn is_slow(&self, node_index: usize) -> bool {
-        self.slow_nodes.load(Ordering::Relaxed) & (1 << node_index) != 0
+        self.findings.slow_nodes.load(Ordering::Relaxed) & (1 << node_index) != 0
+    }
+
+    pub fn was_timely(&self, node_index: usize) -> bool {
+        self.findings.timely_nodes.load(Ordering::Relaxed) & (1 << node_index) != 0
     }
 }
 
-async fn compare_followers(directory: Arc<Directory>, slow_nodes: Arc<AtomicU64>) {
+async fn compare_followers(directory: Arc<Directory>, findings: Arc<Findings>) {
     let mut scores = LatenessScores::default();
     loop {
         sleep(ROUND_INTERVAL).await;
@@ -56,8 +67,12 @@ async fn compare_followers(directory: Arc<Directory>, slow_nodes: Arc<AtomicU64>
         sleep_until(second_request_time).await;
         let positions = fetch_positions(&directory, &followers).await;
         let timeliness = positions.into_iter().map(|lsn| lsn.is_some() && lsn >= required_lsn);
-        scores.record_round(&followers.into_iter().zip(timeliness).collect::<Vec<_>>());
-        slow_nodes.store(scores.slow_nodes, Ordering::Relaxed);
+        let results: Vec<_> = followers.into_iter().zip(timeliness).collect();
+        scores.record_round(&results);
+        let timely_nodes =
+            results.iter().fold(0, |mask, &(index, is_timely)| mask | NodeMask::from(is_timely) << index);
+        findings.slow_nodes.store(scores.slow_nodes, Ordering::Relaxed);
+        findings.timely_nodes.store(timely_nodes, Ordering::Relaxed);
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 use waterline_types::{Lsn, Record, Result, error};
 
@@ -44,8 +45,6 @@ pub struct LogFeed {
     follower_retry_time: Instant,
     /// `None` until the first request.
     monitor: Option<FollowerMonitor>,
-    /// The first follower that the feed left because it was slow. The feed returns to it, which keeps readers spread.
-    original_index: Option<usize>,
 }
 
 impl LogFeed {
@@ -61,7 +60,6 @@ impl LogFeed {
             replies: None,
             follower_retry_time: Instant::now(),
             monitor: None,
-            original_index: None,
         }
     }
 
@@ -100,8 +98,9 @@ impl LogFeed {
         indexes
     }
 
-    /// Leaves a slow follower for one that is not, or returns to one that has recovered.
-    fn avoid_slow_follower(&mut self) {
+    /// Moves to the follower that `reader_index` selects among those that are not slow. So the readers stay evenly spread, also
+    /// after a change of the leader, or if they started before they knew it.
+    fn choose_follower(&mut self) {
         let directory = &self.client.directory;
         let monitor = self.monitor.get_or_insert_with(|| FollowerMonitor::spawn_task(directory.clone()));
         let leader_index = directory.get_leader_index();
@@ -111,13 +110,11 @@ impl LogFeed {
             return;
         }
         let is_usable = |&index: &usize| index != leader_index && !monitor.is_slow(index);
-        let mut next_index = self.original_index.take_if(|index| is_usable(index));
-        if next_index.is_none() && monitor.is_slow(current_index) {
-            let indexes: Vec<usize> = (0..directory.iter_nodes().count()).filter(is_usable).collect();
-            next_index = self.reader_index.checked_rem(indexes.len()).map(|position| indexes[position]);
-            self.original_index.get_or_insert(current_index);
-        }
-        if next_index.is_some_and(|index| index != current_index) {
+        let indexes: SmallVec<[usize; 8]> = (0..directory.iter_nodes().count()).filter(is_usable).collect();
+        let next_index = self.reader_index.checked_rem(indexes.len()).map(|position| indexes[position]);
+        if next_index.is_some_and(|index| {
+            index != current_index && (monitor.is_slow(current_index) || monitor.was_timely(index))
+        }) {
             metrics::counter!("waterline_log_reader_moves_total").increment(1);
             (self.node_index, self.replies) = (next_index, None);
         }
@@ -136,7 +133,7 @@ impl LogFeed {
     /// Returns the next batch, which is empty if the log is idle. Fails with `LogTruncated` if no node that answers
     /// has the records, and otherwise retries without limit. Cancel safe.
     pub async fn read_batch(&mut self) -> Result<RecordBatch> {
-        self.avoid_slow_follower();
+        self.choose_follower();
         let directory = self.client.directory.clone();
         let mut timeout = FETCH_TIMEOUT;
         loop {
