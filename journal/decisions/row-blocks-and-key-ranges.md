@@ -133,6 +133,6 @@ I expected bounds of `file_path` to be enough, and then a `void` field, which wo
    partition it lists one file of those deletes, which its S3 endpoint encodes on request. That file has plain, uncompressed pages, so its size follows from the counts in `DeleteFile::targets`.
 5. **Rewrite files and indexes are leveled.** Level 0 holds up to 2 large runs that span all keys. Each of at most 3 further levels is one sorted run, 10 times as large as the one above, whose files are cut at stable bounds:
    the ranges above for an integer key, and otherwise the first keys of the next level's files. A merge takes one file and those that it overlaps below. A key is then in at most 5 large files, against 14 today. The price is up to
-   10 rewrites of an entry for each level instead of one, which I have not simulated: run the planner on descriptors before building it.
+   10 rewrites of an entry for each level instead of one. [A simulation](locating-replaced-rows.md#leveled-indexes-simulated) gave 18 to 28 in all, against 5 today.
 
 Tables with other keys stay unpartitioned, and DuckDB still reads all their deletes. The computed history follows by changing `INDEX_RUNS` and `REWRITE_RUNS`, and by taking a block of 2^20 orders where the size allows it.
