@@ -70,10 +70,13 @@ The example `compaction_load` runs the real planner and scheduler on descriptors
 | Workers, and those for jobs up to 64 MiB | Unmerged files of folds | Busy cores |
 |---|---|---|
 | 8 and 4, as before | 580, and growing by about one a second | 3.1 |
-| 16 and 4 | 70, steady | 4.0 |
+| 8 and 3 | 455 | 3.3 |
+| 16 and 4 | 70, steady | 4.1 |
+| 16 and 5, as now | 65 | 4.1 |
 
 The cores were never the limit. Under a backlog a merge takes up to 32 files, which exceeds 64 MiB, so half of the workers idled. There may now be two workers for each core, and beyond the first four only a quarter take short jobs.
-The two changes were simulated only together. At 40,000 a second the default four workers keep up with 0.6 cores. No real compactor was run at 300,000 a second.
+The first change gains most. The default four workers keep up at 40,000 a second, with 0.6 cores, and leave 1,030 files at 200,000.
+No real compactor was run at 300,000 a second.
 
 ## Leveled indexes, simulated
 

@@ -72,7 +72,13 @@ fn generate_row(random: &mut StdRng) -> Bytes {
 }
 
 async fn create_database(kind: KeyKind, random: &mut StdRng) -> Database {
-    let options = WriterOptions { row_group_row_count: 400, page_row_count: 100, ..WriterOptions::default() };
+    let options = WriterOptions {
+        row_group_row_count: 400,
+        page_row_count: 100,
+        page_copy_percent: [0, 99][random.random_range(0..2)],
+        uses_row_blocks: random.random(),
+        ..WriterOptions::default()
+    };
     let mut database = Database::new(&[ColumnType::Int64, ColumnType::Binary], options);
     database.table.columns[0].sql_type = Some(SqlType {
         oid: 20,

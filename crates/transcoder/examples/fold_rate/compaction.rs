@@ -27,7 +27,12 @@ async fn run_job(config: &ClusterConfig, manifest: &Arc<Manifest>, job: &Compact
         target_file_bytes: config.settings.target_file_size.as_u64(),
         level,
         is_rewrite,
-        writer: WriterOptions { requires_key_filters: is_rewrite, page_copy_percent, ..WriterOptions::default() },
+        writer: WriterOptions {
+            requires_key_filters: is_rewrite,
+            page_copy_percent,
+            uses_row_blocks: true,
+            ..WriterOptions::default()
+        },
         temporary_directory: std::env::temp_dir(),
     };
     Ok(DataMerge::write_outputs(&target, manifest, job.table, &job.inputs, &options).await?.build_edit(&target).await?)
