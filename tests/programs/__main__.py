@@ -33,6 +33,8 @@ CLUSTER_SETTINGS: dict[str, tuple[object, ...]] = {
     "enable_admission_control": (False, True, True, True),
     "enable_prefetch": (False, True, True, True),
     "key_reservations": (False, True, True, True),
+    "range_cache": (False, True, True, True),
+    "range_cache_min_reads": (1, 1, 64),
 }
 
 

@@ -36,7 +36,8 @@ def assert_round_is_valid(target: Target, reference_url: str, seed: int) -> None
 
 @pytest.mark.parametrize("name", SEEDS)
 def test_cluster_gives_valid_histories(start_cluster, reference_url: str, name: str) -> None:
-    cluster = start_cluster({"settings.injected_delay_ms": 3, "settings.backend_pool_size": 2}, **CLUSTER_OPTIONS)
+    settings = {"settings.injected_delay_ms": 3, "settings.backend_pool_size": 2, "settings.range_cache_min_reads": 1}
+    cluster = start_cluster(settings, **CLUSTER_OPTIONS)
     assert_round_is_valid(ClusterTarget(cluster), reference_url, SEEDS[name])
 
 

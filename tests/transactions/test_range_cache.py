@@ -15,7 +15,7 @@ from harness.cluster import Cluster
 from harness.engines import Row
 from harness.polling import wait_until
 
-SETTINGS = {"settings.range_cache": True, "settings.range_cache_min_reads": 1}
+SETTINGS = {"settings.range_cache_min_reads": 1}
 ROW_COUNT = 200
 # The whole table exceeds the size of a cached range, so its scan always reads the page servers.
 SCHEMA = f"""
