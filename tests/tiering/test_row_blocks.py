@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 from harness import Cluster, wait_until
+from upgrade.releases import CURRENT_RELEASE, NEXT_RELEASE, SIMULATION_VARIABLE
 
 ROW_COUNT = 60_000
 SERVER = "pageserver-0"
@@ -19,12 +20,16 @@ def get_data_file(cluster: Cluster) -> dict:
     return file
 
 
-def test_empty_page_server_reads_a_row_with_one_request(start_cluster) -> None:
-    settings = {"settings.max_resident_table_rows": 0, "settings.retention_seconds": 2}
-    cluster = start_cluster(settings, log_nodes=1, page_servers=1, computes=1)
+def load_orders(cluster: Cluster) -> None:
     cluster.query("CREATE TABLE orders (id bigint PRIMARY KEY, note text)")
     cluster.query(f"INSERT INTO orders SELECT i, md5(i::text) FROM generate_series(1, {ROW_COUNT}) i")
     cluster.run_command("tier", "--compact")
+
+
+def test_empty_page_server_reads_a_row_with_one_request(start_cluster) -> None:
+    settings = {"settings.max_resident_table_rows": 0, "settings.retention_seconds": 2}
+    cluster = start_cluster(settings, log_nodes=1, page_servers=1, computes=1)
+    load_orders(cluster)
     file_id = Path(get_data_file(cluster)["path"]).stem
     cluster.kill_node("compactor-0")
     cluster.query("DELETE FROM orders WHERE id % 2000 = 1")
@@ -50,8 +55,28 @@ def test_empty_page_server_reads_a_row_with_one_request(start_cluster) -> None:
         cached_paths = (cluster.directory / SERVER / "column-cache").glob(f"{file_id}.*")
         return sorted(path.suffix for path in [*cluster.list_objects(f"*{file_id}*"), *cached_paths])
 
-    assert list_copies() == [".indexes", ".pages", ".parquet"]
+    assert {".block-index", ".pages", ".parquet"} <= set(list_copies())
     cluster.restart_node("compactor-0")
     cluster.run_command("purge", "orders")
     wait_until(lambda: not list_copies())
     assert cluster.query("SELECT count(*) FROM orders WHERE id BETWEEN 1990 AND 2009") == [(19,)]
+
+
+def test_finalization_converts_page_copies(start_cluster, monkeypatch) -> None:
+    monkeypatch.setenv(SIMULATION_VARIABLE, CURRENT_RELEASE)
+    cluster = start_cluster({"settings.max_resident_table_rows": 0}, log_nodes=1, page_servers=1, computes=1)
+    load_orders(cluster)
+    old_path = get_data_file(cluster)["path"]
+    cluster.stop()
+    monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
+    cluster.start()
+    query = "SELECT note = md5(id::text) FROM orders WHERE id = %s"
+    cluster.run_command("tier", "--compact", "--evict")
+    assert get_data_file(cluster)["path"] == old_path
+    assert cluster.query(query, [12_345]) == [(True,)]
+
+    cluster.run_command("upgrade finalize")
+    cluster.run_command("tier", "--compact", "--evict")
+    assert get_data_file(cluster)["path"] != old_path
+    wait_until(lambda: get_metric(cluster, "waterline_column_preloaded_files") >= 1)
+    assert cluster.query(query, [54_321]) == [(True,)]

@@ -152,6 +152,19 @@ impl ColumnStore {
         });
     }
 
+    /// Preloads the block indexes of the tables that often need them, until the store and its clones are dropped.
+    pub fn spawn_preloader(&self) {
+        let (weak_manifests, reader, mut tables) = (Arc::downgrade(&self.manifests), self.reader.clone(), Vec::new());
+        tokio::spawn(async move {
+            let select_tables = || {
+                let manifest = weak_manifests.upgrade()?.get_cached_latest();
+                reader.update_demanded_tables(&manifest, &mut tables);
+                Some((manifest, tables.clone()))
+            };
+            reader.run_preloader(select_tables).await;
+        });
+    }
+
     /// Returns the state at `lsn`, or at the newest watermark in memory if that is lower. Only a position below that
     /// watermark can need I/O. Fails with `SnapshotTooOld` if the manifest that covers `lsn` was collected.
     pub async fn view_at(&self, lsn: Lsn) -> Result<View> {

@@ -30,13 +30,19 @@ const MAX_TABLE_TO_CAPACITY_RATIO: u64 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Content {
     Pages,
-    /// What every read of a file needs: directories, block and page indexes, key filters and deletes.
+    /// What every read of a file needs: directories, page indexes, key filters and deletes.
     Indexes,
+    /// Evicted like `Indexes`, unless it is pinned.
+    BlockIndex,
 }
 
 impl Content {
     fn get_extension(self) -> &'static str {
-        if self == Self::Pages { "pages" } else { "indexes" }
+        match self {
+            Self::Pages => "pages",
+            Self::Indexes => "indexes",
+            Self::BlockIndex => "block-index",
+        }
     }
 }
 
@@ -52,7 +58,7 @@ struct State {
     files: HashMap<LocalFile, Usage>,
     used_bytes: u64,
     oversized_tables: HashSet<TableId>,
-    /// Their indexes are not evicted.
+    /// Their block indexes are not evicted.
     pinned_files: HashSet<FileId>,
 }
 
@@ -74,8 +80,9 @@ pub(crate) struct DiskCache {
 
 fn parse_file_name(name: &str) -> Option<LocalFile> {
     let (id, extension) = name.split_once('.')?;
-    let content =
-        [Content::Pages, Content::Indexes].into_iter().find(|content| content.get_extension() == extension)?;
+    let content = [Content::Pages, Content::Indexes, Content::BlockIndex]
+        .into_iter()
+        .find(|content| content.get_extension() == extension)?;
     Some((FileId(u128::from_str_radix(id, 16).ok()?), content))
 }
 
@@ -106,19 +113,19 @@ impl DiskCache {
         self.capacity_bytes
     }
 
-    pub fn pin_indexes(&self, file: FileId) {
+    pub fn pin_block_index(&self, file: FileId) {
         self.state.lock().pinned_files.insert(file);
     }
 
-    pub fn unpin_indexes(&self, file: FileId) {
+    pub fn unpin_block_index(&self, file: FileId) {
         self.state.lock().pinned_files.remove(&file);
     }
 
-    /// Like [`Self::read_range`] for pinned indexes, if the kernel has the bytes in memory.
+    /// Like [`Self::read_range`] for a pinned block index, if the kernel has the bytes in memory.
     pub fn try_read_pinned_range(&self, file: FileId, range: Range<u64>) -> Option<Bytes> {
         self.state.lock().pinned_files.get(&file)?;
         let (image, mut buffer) =
-            (File::open(self.get_path((file, Content::Indexes))).ok()?, vec![0; (range.end - range.start) as usize]);
+            (File::open(self.get_path((file, Content::BlockIndex))).ok()?, vec![0; (range.end - range.start) as usize]);
         let length = preadv2(image, &mut [IoSliceMut::new(&mut buffer)], range.start, ReadWriteFlags::NOWAIT).ok()?;
         (length == buffer.len()).then(|| buffer.into())
     }
@@ -162,11 +169,15 @@ impl DiskCache {
     fn free_space(&self, size_bytes: u64, content: Content) -> bool {
         let is_free = |size_bytes: u64| self.state.lock().used_bytes + size_bytes <= self.capacity_bytes;
         if !is_free(size_bytes) && size_bytes <= self.capacity_bytes {
-            let mut files = self.list_files(|(_, own_content)| own_content <= content);
+            let mut files = self.list_files(|(_, own_content)| own_content.min(Content::Indexes) <= content);
             let state = self.state.lock();
-            files.retain(|((id, own_content), _)| *own_content == Content::Pages || !state.pinned_files.contains(id));
+            files.retain(|((id, own_content), _)| {
+                *own_content != Content::BlockIndex || !state.pinned_files.contains(id)
+            });
             drop(state);
-            files.sort_unstable_by_key(|&((_, own_content), last_use_time)| (own_content, last_use_time));
+            files.sort_unstable_by_key(|&((_, own_content), last_use_time)| {
+                (own_content.min(Content::Indexes), last_use_time)
+            });
             let target_bytes = size_bytes + self.capacity_bytes / EVICTION_DIVISOR;
             files.into_iter().take_while(|_| !is_free(target_bytes)).for_each(|(file, _)| self.remove_file(file));
         }

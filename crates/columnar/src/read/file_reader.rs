@@ -408,13 +408,16 @@ impl FileReader {
         self.load_through_page_cache(file, extents, fetch_pages).await
     }
 
-    /// Returns a page of the block index, from the local disk if it is preloaded.
+    /// Returns a page of the block index, without a request if it is preloaded.
     pub(super) async fn load_index_page(&self, file: &FileInfo, extent: Extent) -> Result<Bytes> {
+        if let Some(frame) = self.0.preloaded_files.get_index_page(file, extent) {
+            return Ok(frame);
+        }
         let frame =
             self.get_disk_cache().and_then(|cache| cache.try_read_pinned_range(file.name.id, extent.get_range()));
         match frame.filter(|frame| FRAME_VERIFIER(file.name.id, extent, frame)) {
             Some(frame) => Ok(frame),
-            None => self.load_frame(file, extent, Content::Indexes).boxed().await,
+            None => self.load_frame(file, extent, Content::BlockIndex).boxed().await,
         }
     }
 
@@ -428,7 +431,7 @@ impl FileReader {
     }
 
     async fn load_frame(&self, file: &FileInfo, extent: Extent, content: Content) -> Result<Bytes> {
-        let cache = if content == Content::Indexes { &self.0.index_cache } else { &self.0.page_cache };
+        let cache = if content == Content::Pages { &self.0.page_cache } else { &self.0.index_cache };
         let key = (file.name.id, extent.offset);
         let entry = match cache.get(&key) {
             Some(entry) => entry,
@@ -445,8 +448,9 @@ impl FileReader {
     }
 
     async fn load_frames(&self, file: &FileInfo, extents: &[Extent], content: Content) -> Result<Vec<Bytes>> {
-        if content == Content::Pages {
-            metrics::counter!("waterline_column_page_misses_total").increment(extents.len() as u64);
+        match content {
+            Content::Pages => metrics::counter!("waterline_column_page_misses_total").increment(extents.len() as u64),
+            _ => self.0.preloaded_files.count_index_miss(file.name.table),
         }
         self.load_verified_extents(file, extents, content, FRAME_VERIFIER).await
     }
@@ -495,7 +499,7 @@ impl FileReader {
         let content = if is_delete_file { Content::Indexes } else { content };
         let min_file_bytes = if is_delete_file { *MIRRORED_DELETE_BYTES.start() } else { MAX_WHOLE_FILE_BYTES };
         let Some(cache) = self.get_disk_cache().filter(|cache| {
-            file.size_bytes > min_file_bytes && (content == Content::Indexes || cache.admits_pages_of(file.name.table))
+            file.size_bytes > min_file_bytes && (content != Content::Pages || cache.admits_pages_of(file.name.table))
         }) else {
             return self.verify_extents(
                 file,

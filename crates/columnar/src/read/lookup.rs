@@ -183,7 +183,10 @@ impl View {
             });
             let probe = Probe { index, key, known_lsn };
             let original = candidates.iter().filter(|file| !file.is_rewrite).max_by_key(|file| file.info.row_count);
-            if let Some(original) = original.filter(|_| purpose == Purpose::Rows) {
+            if let Some(original) = original
+                && purpose == Purpose::Rows
+                && candidates.iter().any(|file| file.is_rewrite)
+            {
                 last_original.take_if(|(id, _)| *id != original.get_id());
                 let (_, is_read_first) =
                     *last_original.get_or_insert_with(|| (original.get_id(), is_read_before_rewrites(original, files)));

@@ -1,17 +1,18 @@
 //! Loads in advance what a look-up needs besides the row's block, so that it takes one GET: the directories and the
-//! deleted positions into memory, and the block indexes onto the local disk.
+//! deleted positions into memory, and the block indexes onto the local disk, or into memory if there is no disk cache.
 //!
 //! **Invariant.** An entry is derived from one immutable file and is named by its id, so a missing or an obsolete entry
 //! costs only requests or space. Its memory is subtracted from the page cache.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::AsArray;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, future, stream};
 use imbl::ordmap::DiffItem;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use waterline_types::{Result, TableId, error};
 
 use super::FileReader;
@@ -24,7 +25,9 @@ use crate::format::row_block::is_frame_intact;
 use crate::format::schema::HiddenColumn;
 use crate::manifest::Manifest;
 use crate::write::decode_delete_key;
-use crate::{DataFile, DeleteFile, FileId, FileInfo, FileKind, LookupSections, MAX_WHOLE_FILE_BYTES, TableFiles};
+use crate::{
+    DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, LookupSections, MAX_WHOLE_FILE_BYTES, TableFiles,
+};
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 64;
 /// A round ends after this many failures, which suggest an outage.
@@ -33,6 +36,12 @@ const MAX_FAILURE_COUNT: usize = 2 * MAX_CONCURRENT_FILE_COUNT;
 const DIRECTORY_EXPANSION: u64 = 4;
 /// The files of one new manifest may exceed the budget by this fraction, until the next round.
 const NEW_FILE_BUDGET_DIVISOR: u64 = 8;
+const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// A round visits every file, so it takes the same share of a core at any size.
+const ROUND_INTERVAL_PER_FILE: Duration = Duration::from_micros(100);
+const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A table is in demand once this many of its index pages were fetched, and one for each of its files.
+const MIN_DEMAND_MISS_COUNT: usize = 256;
 
 #[derive(Clone, Copy)]
 struct Size {
@@ -80,7 +89,8 @@ fn has_block_indexes(files: &TableFiles) -> bool {
 }
 
 enum Sections {
-    Directory(Arc<Directory>),
+    /// With the block index, unless that is on the disk.
+    Directory(Arc<Directory>, Option<Bytes>),
     Deletes(DeleteSet),
 }
 
@@ -98,24 +108,40 @@ struct State {
 }
 
 #[derive(Default)]
-pub(super) struct PreloadedFiles(RwLock<State>);
+pub(super) struct PreloadedFiles {
+    state: RwLock<State>,
+    /// The number of index pages that reads have fetched themselves.
+    miss_counts: Mutex<HashMap<TableId, usize>>,
+}
 
 impl PreloadedFiles {
     pub fn get_directory(&self, file: FileId) -> Option<Arc<Directory>> {
-        let state = self.0.read();
-        let Sections::Directory(directory) = &state.entries.get(&file)?.sections else { return None };
+        let state = self.state.read();
+        let Sections::Directory(directory, _) = &state.entries.get(&file)?.sections else { return None };
         Some(directory.clone())
+    }
+
+    /// Returns a page of a block index that is in memory.
+    pub fn get_index_page(&self, file: &FileInfo, page: Extent) -> Option<Bytes> {
+        let state = self.state.read();
+        let Sections::Directory(_, Some(index)) = &state.entries.get(&file.name.id)?.sections else { return None };
+        let start = index.len() - (file.directory.offset - page.offset) as usize;
+        Some(index.slice(start..start + page.length as usize))
+    }
+
+    pub fn count_index_miss(&self, table: TableId) {
+        *self.miss_counts.lock().entry(table).or_default() += 1;
     }
 
     /// Returns `None` if the delete file `file` is not loaded.
     pub fn read_deletes<T>(&self, file: FileId, read: impl FnOnce(&DeleteSet) -> T) -> Option<T> {
-        let state = self.0.read();
+        let state = self.state.read();
         let Sections::Deletes(set) = &state.entries.get(&file)?.sections else { return None };
         Some(read(set))
     }
 
     fn get_memory_bytes(&self, file: FileId) -> Option<u64> {
-        self.0.read().entries.get(&file).map(|entry| entry.memory_bytes)
+        self.state.read().entries.get(&file).map(|entry| entry.memory_bytes)
     }
 }
 
@@ -143,6 +169,50 @@ impl FileReader {
         Size { memory_bytes: self.get_max_page_cache_capacity() / 5 * 4, disk_bytes }
     }
 
+    fn get_size(&self, Candidate { size, .. }: &Candidate) -> Size {
+        match self.get_disk_cache() {
+            Some(_) => *size,
+            None => Size { memory_bytes: size.memory_bytes + size.disk_bytes, disk_bytes: 0 },
+        }
+    }
+
+    /// Appends to `tables` those whose index pages have cost more requests than their preload would, and removes those
+    /// that `manifest` lacks. The others keep their order, so two tables that exceed the budget do not take turns.
+    pub(crate) fn update_demanded_tables(&self, manifest: &Manifest, tables: &mut Vec<TableId>) {
+        tables.retain(|table| manifest.tables.contains_key(table));
+        self.get_preloaded_files().miss_counts.lock().retain(|table, miss_count| {
+            let Some(files) = manifest.tables.get(table) else { return false };
+            if *miss_count >= MIN_DEMAND_MISS_COUNT.max(files.get_data_files().len()) && !tables.contains(table) {
+                tables.push(*table);
+            }
+            true
+        });
+    }
+
+    /// Repeats [`Self::preload_tables`] with the results of `select_tables`, until that returns `None`.
+    pub async fn run_preloader(&self, mut select_tables: impl FnMut() -> Option<(Arc<Manifest>, Vec<TableId>)>) {
+        let mut loaded_selection = None;
+        while let Some((manifest, tables)) = select_tables() {
+            let (selection, start_time) = ((manifest.number, tables), Instant::now());
+            let mut interval = MIN_ROUND_INTERVAL.max(ROUND_INTERVAL_PER_FILE * manifest.get_file_count() as u32);
+            if loaded_selection.as_ref() != Some(&selection) {
+                let count_files = || self.get_preloaded_files().state.read().entries.len();
+                let old_file_count = count_files();
+                let missing_count = self.preload_tables(&manifest, &selection.1).await;
+                if start_time.elapsed() > interval {
+                    tracing::info!(duration = ?start_time.elapsed(), missing_count, "preloaded block indexes and deletes");
+                }
+                if missing_count > 0 {
+                    interval = interval.max(FAILURE_RETRY_INTERVAL);
+                }
+                // Loaded deletes take less memory than their estimate, which may admit further files.
+                loaded_selection = (missing_count == 0 && count_files() == old_file_count).then_some(selection);
+            }
+            drop(manifest);
+            tokio::time::sleep(interval).await;
+        }
+    }
+
     /// Loads the files of `tables` of `manifest` as far as the budgets allow, earlier tables and newer files first, and
     /// drops all others, except those of later manifests. Returns the number of files that it could not load.
     pub async fn preload_tables(&self, manifest: &Manifest, tables: &[TableId]) -> usize {
@@ -160,7 +230,8 @@ impl FileReader {
             });
             let mut candidates: Vec<_> = data_files.chain(delete_files).collect();
             candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.file.name.id));
-            selected.extend(candidates.into_iter().filter(|candidate| free_size.try_subtract(candidate.size)));
+            selected
+                .extend(candidates.into_iter().filter(|candidate| free_size.try_subtract(self.get_size(candidate))));
         }
         let selected_ids: HashSet<_> = selected.iter().map(|candidate| candidate.file.name.id).collect();
         self.update_preloaded_files(|state| {
@@ -168,7 +239,7 @@ impl FileReader {
                 |id: &FileId, entry: &mut Entry| entry.manifest_number <= manifest.number && !selected_ids.contains(id);
             for (id, entry) in state.entries.extract_if(is_obsolete) {
                 state.memory_bytes -= entry.memory_bytes;
-                self.get_disk_cache().inspect(|cache| cache.unpin_indexes(id));
+                self.get_disk_cache().inspect(|cache| cache.unpin_block_index(id));
             }
         });
         self.preload_files(selected, manifest.number).await
@@ -196,13 +267,13 @@ impl FileReader {
                 (data_files.filter_map(|file| Candidate::for_data_file(file))).chain(delete_files.filter_map(|file| {
                     Candidate::for_delete_file(file, || DeleteSet::estimate_memory_bytes(file, files))
                 }));
-            selected.extend(candidates.filter(|candidate| free_size.try_subtract(candidate.size)));
+            selected.extend(candidates.filter(|candidate| free_size.try_subtract(self.get_size(candidate))));
         }
         self.preload_files(selected, manifest.number).await;
     }
 
     fn update_preloaded_files(&self, update: impl FnOnce(&mut State)) {
-        let mut state = self.get_preloaded_files().0.write();
+        let mut state = self.get_preloaded_files().state.write();
         update(&mut state);
         let (file_count, memory_bytes) = (state.entries.len(), state.memory_bytes);
         drop(state);
@@ -230,37 +301,41 @@ impl FileReader {
         candidate_count - success_count
     }
 
-    async fn preload_file(&self, Candidate { file, index_bytes, size }: Candidate, manifest_number: u64) -> Result<()> {
+    async fn preload_file(&self, candidate: Candidate, manifest_number: u64) -> Result<()> {
+        let (size, Candidate { file, index_bytes, .. }) = (self.get_size(&candidate), candidate);
         let (memory_bytes, sections) = if file.name.kind == FileKind::Delete {
             let set = self.build_delete_set(&file).await?;
             (set.get_memory_bytes(), Sections::Deletes(set))
         } else {
-            (size.memory_bytes, Sections::Directory(Arc::new(self.store_block_index(&file, index_bytes).await?)))
+            (size.memory_bytes, self.load_block_index(&file, index_bytes).await?)
         };
         self.update_preloaded_files(|state| {
             let replaced = state.entries.insert(file.name.id, Entry { sections, memory_bytes, manifest_number });
             state.memory_bytes = state.memory_bytes + memory_bytes - replaced.map_or(0, |entry| entry.memory_bytes);
-            self.get_disk_cache().filter(|_| index_bytes > 0).inspect(|cache| cache.pin_indexes(file.name.id));
+            self.get_disk_cache().filter(|_| index_bytes > 0).inspect(|cache| cache.pin_block_index(file.name.id));
         });
         Ok(())
     }
 
     /// Needs no request if an earlier process has stored the index.
-    async fn store_block_index(&self, file: &FileInfo, index_bytes: u64) -> Result<Directory> {
-        let cache = self.get_disk_cache().expect("the budget for the disk is not 0").clone();
-        let (local_file, range) =
-            ((file.name.id, Content::Indexes), file.directory.offset - index_bytes..file.directory.get_range().end);
-        if cache.contains_file(local_file) {
-            let (cache, file, range) = (cache.clone(), file.clone(), range.clone());
+    async fn load_block_index(&self, file: &FileInfo, index_bytes: u64) -> Result<Sections> {
+        let (local_file, cache) = ((file.name.id, Content::BlockIndex), self.get_disk_cache().cloned());
+        let range = file.directory.offset - index_bytes..file.directory.get_range().end;
+        if let Some(cache) = cache.clone().filter(|cache| cache.contains_file(local_file)) {
+            let (file, range) = (file.clone(), range.clone());
             let read_tail = move || verify_tail(&file, &cache.read_range(local_file, range)?);
             if let Some(directory) = run_blocking(read_tail).await? {
-                return Ok(directory);
+                return Ok(Sections::Directory(directory.into(), None));
             }
         }
         let (tail, owned_file) = (self.fetch_range(file, range.clone()).await?, file.clone());
-        let write_tail =
-            move || verify_tail(&owned_file, &tail).inspect(|_| cache.write_parts(local_file, &[(range.start, tail)]));
-        run_blocking(write_tail).await?.ok_or_else(|| self.report_checksum_mismatch(file, range))
+        let store_tail = move || {
+            let directory = verify_tail(&owned_file, &tail)?;
+            let index = cache.is_none().then(|| Bytes::copy_from_slice(&tail[..index_bytes as usize]));
+            cache.inspect(|cache| cache.write_parts(local_file, &[(range.start, tail)]));
+            Some(Sections::Directory(directory.into(), index))
+        };
+        run_blocking(store_tail).await?.ok_or_else(|| self.report_checksum_mismatch(file, range))
     }
 
     /// Bypasses the caches of indexes and of decoded pages, which would keep what is not needed again.

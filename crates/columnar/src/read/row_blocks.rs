@@ -105,7 +105,10 @@ impl<'a> BlockReader<'a> {
 
     /// Returns `None` if the block is omitted.
     fn parse_block<'frame>(&self, block: usize, frame: &'frame [u8]) -> Result<Option<RowBlock<'frame>>> {
-        let Some(payload) = get_frame_payload(frame).filter(|payload| !payload.is_empty()) else { return Ok(None) };
+        let Some(payload) = get_frame_payload(frame).filter(|payload| !payload.is_empty()) else {
+            metrics::counter!("waterline_column_omitted_blocks_total").increment(1);
+            return Ok(None);
+        };
         let (row_count, column_count) = (self.get_rows(block..block + 1).len(), self.directory.value_column_count + 2);
         RowBlock::parse(payload, row_count, column_count).map(Some).ok_or_else(|| self.report_malformed_block())
     }

@@ -136,6 +136,26 @@ async fn local_index_survives_a_restart_and_its_damage_or_absence_costs_only_req
     let view = start_process(&database, small_directory.path(), 4096).await;
     assert_eq!(database.objects.take_reads(), []);
     assert_eq!(check_rows(&database, &view, &expected_rows, [10]).await.len(), 3);
+
+    // Without a disk cache the index is in memory.
+    let view = database.get_cold_view();
+    assert_eq!(view.get_reader().preload_tables(&database.manifest, &[TABLE]).await, 0);
+    assert_eq!(check_rows(&database, &view, &expected_rows, [10, 70_010, 100_010]).await.len(), 3);
+}
+
+#[tokio::test]
+async fn full_disk_cache_keeps_the_preloaded_index() {
+    let (database, directory) = (create_database().await, tempfile::tempdir().unwrap());
+    let (view, expected_rows) =
+        (start_process(&database, directory.path(), 64 << 10).await, database.get_expected_rows(database.lsn));
+    // Each of these stores a page index and a filter.
+    for id in [11, 100_011] {
+        assert_eq!(
+            view.get_versions(TABLE, &[encode_key(id), encode_key(id + 1)]).await.unwrap(),
+            [None, Some(database.lsn)]
+        );
+    }
+    assert_eq!(check_rows(&database, &view, &expected_rows, [10, 70_010, 100_010]).await.len(), 3);
 }
 
 #[tokio::test]
