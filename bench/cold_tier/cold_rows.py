@@ -62,5 +62,5 @@ def measure_cold_rows(directory: Path, order_count: int, is_aged: bool, rate: in
         cluster.restart_node(SERVER)
         titles = ["cold GETs", "server GETs", "compute GETs", "KiB", "server µs"]
         print(f"{'':<10}{'a second':>8}{'ms':>8}", *(f"{title:>12}" for title in titles))
-        for name, divisor in [("order", 1)] * 4 + [("refund", 4)] * 2 + [("customer", 40)] * 2:
+        for name, divisor in [("order", 1)] * 4 + [("refund", 4)] * 2 + [("customer", 20)] * 5:
             measure_statement(cluster, parameters, name, rate // divisor, seconds)

@@ -70,13 +70,12 @@ def test_finalization_converts_page_copies(start_cluster, monkeypatch) -> None:
     cluster.stop()
     monkeypatch.setenv(SIMULATION_VARIABLE, NEXT_RELEASE)
     cluster.start()
-    query = "SELECT note = md5(id::text) FROM orders WHERE id = %s"
     cluster.run_command("tier", "--compact", "--evict")
     assert get_data_file(cluster)["path"] == old_path
-    assert cluster.query(query, [12_345]) == [(True,)]
+    assert cluster.query("SELECT note = md5(id::text) FROM orders WHERE id = 12345") == [(True,)]
 
     cluster.run_command("upgrade finalize")
     cluster.run_command("tier", "--compact", "--evict")
     assert get_data_file(cluster)["path"] != old_path
     wait_until(lambda: get_metric(cluster, "waterline_column_preloaded_files") >= 1)
-    assert cluster.query(query, [54_321]) == [(True,)]
+    assert cluster.query("SELECT note = md5(id::text) FROM orders WHERE id = 54321") == [(True,)]
