@@ -41,7 +41,10 @@ The aim of 1.3 µs is not confirmed. The profile is flat: the loops that prefetc
 ## The simulator
 
 Each of twenty planted faults was run on four seeds. Seventeen were caught by all four, most within two simulated seconds. Escalated rows and checks before a delay were caught by two, and a deposed leader's reply by one.
-The leader's faults are changes to its requests and replies, so they show what the checker detects, and are not mutations of its code. The scenario has no backpressure and no page server's failover.
+The leader's faults are changes to its requests and replies, so they show only what the checker detects. The scenario has no backpressure and no page server's failover. 400 seeds passed without a fault.
+
+Eleven mutations of the leader's own code were then run on eight seeds each, by a patch that is not committed. Eight were caught. Two more were after the scenario gained a late copy of the previous report, and a check that
+a reply's position is committed. The last is not: a deposed leader that answers the mark of a session that it never saw.
 
 ## Feeds
 

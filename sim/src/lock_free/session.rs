@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use futures::future::{join_all, select};
 use waterline_protocol::marks::{Generation, MarkReply, MarkRows, Marks, SyncMarks};
-use waterline_types::{Lsn, Record, Result, SessionId, TransactionId};
+use waterline_types::{ErrorKind, Lsn, Record, Result, SessionId, TransactionId};
 
 use super::MarkFault;
 use super::transaction::run_slot;
@@ -20,6 +20,7 @@ pub struct Session {
     pub generation: Cell<Generation>,
     pub first_lsn: Cell<Lsn>,
     pub open_marks: RefCell<BTreeMap<TransactionId, Marks>>,
+    last_report: RefCell<Option<SyncMarks>>,
 }
 
 pub fn start_client(host: Host) {
@@ -27,8 +28,8 @@ pub fn start_client(host: Host) {
         loop {
             let response = host.submit_record(Record::OpenSession { client_name: host.name.to_string() }).await;
             let id = SessionId(response.expect("a session always opens").lsn.0);
-            let (generation, first_lsn, open_marks) = Default::default();
-            let session = Session { host: host.clone(), id, generation, first_lsn, open_marks };
+            let (generation, first_lsn, open_marks, last_report) = Default::default();
+            let session = Session { host: host.clone(), id, generation, first_lsn, open_marks, last_report };
             if session.sync_marks().await.is_ok() {
                 let sync_until_fenced = Box::pin(async {
                     while session.sync_marks().await.is_ok() {
@@ -54,6 +55,12 @@ impl Session {
         let mut report = None;
         loop {
             let request = SyncMarks { session: self.id, report: report.take() };
+            // The network may deliver the previous report to the next leader first.
+            if let Some(late_report) =
+                request.report.as_ref().and_then(|_| self.last_report.replace(Some(request.clone())))
+            {
+                self.call_leader(|_| MarkRequest::Sync(late_report.clone())).await?;
+            }
             let Reply::MarkStatus(status) = self.call_leader(|_| MarkRequest::Sync(request.clone())).await? else {
                 unreachable!("the reply does not match the request")
             };
@@ -87,10 +94,19 @@ impl Session {
             });
         }
         loop {
-            if let Reply::Marks(reply) = self.call_leader(|_| MarkRequest::Mark(request.clone())).await?
-                && self.is_current(reply.generation)
-            {
-                return Ok(reply);
+            let result = self.call_leader(|_| MarkRequest::Mark(request.clone())).await;
+            let model = self.host.world.model.borrow();
+            let is_open = model.get_control_state().is_undecided(request.transaction);
+            let committed_lsn = model.get_lsn();
+            drop(model);
+            match result {
+                Ok(Reply::Marks(reply)) if reply.lsn > committed_lsn => {
+                    panic!("wrong reply: LSN {} is not committed", reply.lsn)
+                }
+                Ok(Reply::Marks(reply)) if self.is_current(reply.generation) => return Ok(reply),
+                Ok(_) => {}
+                Err(error) if is_open && error.kind == ErrorKind::SessionFenced => panic!("wrong reply: {error}"),
+                Err(error) => return Err(error),
             }
         }
     }
