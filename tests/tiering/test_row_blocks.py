@@ -48,7 +48,8 @@ def test_empty_page_server_reads_a_row_with_one_request(start_cluster) -> None:
         old_count = get_metric(cluster, "waterline_pageserver_cold_gets_total")
         rows = [connection.execute(query, [order_id], prepare=False).fetchall() for order_id in order_ids]
     assert rows == [[] if order_id % 2000 == 1 else [(True,)] for order_id in order_ids]
-    assert 0 < get_metric(cluster, "waterline_pageserver_cold_gets_total") - old_count <= len(order_ids)
+    # The margin is for reads of the catalog.
+    assert 0 < get_metric(cluster, "waterline_pageserver_cold_gets_total") - old_count <= len(order_ids) + 5
 
     # The bucket has the blocks, and the page server's disk their index and those that were read.
     def list_copies() -> list[str]:
@@ -75,6 +76,8 @@ def test_finalization_converts_page_copies(start_cluster, monkeypatch) -> None:
     assert cluster.query("SELECT note = md5(id::text) FROM orders WHERE id = 12345") == [(True,)]
 
     cluster.run_command("upgrade finalize")
+    # The manifest gets the new version with the next commit.
+    cluster.query("CREATE TABLE refunds (id bigint)")
     cluster.run_command("tier", "--compact", "--evict")
     assert get_data_file(cluster)["path"] != old_path
     wait_until(lambda: get_metric(cluster, "waterline_column_preloaded_files") >= 1)
