@@ -105,6 +105,7 @@ def test_branches_outlive_collection_and_the_log_of_their_parent(start_cluster) 
     parent.tier()
     parent.query("DELETE FROM orders WHERE id <= 10")
     with create_branch(parent, "staging") as branch:
+        lsn = int(parent.run_command("branch list").split()[1])
         assert parent.run_command("pin list") == ""
         with pytest.raises(CommandError, match="branch delete"):
             parent.run_command("pin release", "branch/staging")
@@ -115,6 +116,8 @@ def test_branches_outlive_collection_and_the_log_of_their_parent(start_cluster) 
             parent.run_command("restore")
             parent.start()
             replace_and_collect(parent, parent)
+            with pytest.raises(Exception, match="snapshot too old"):
+                parent.query(TOTALS, "query-server", at_lsn=lsn)
             parent_names = list_order_files(parent)
             replace_and_collect(branch, parent, "branches/staging")
             assert parent_names <= list_stored_files(parent)
@@ -128,6 +131,7 @@ def test_branches_outlive_collection_and_the_log_of_their_parent(start_cluster) 
             assert "Branch staging may hold" in report and "Branch staging/child may hold" in report
             parent.query("CREATE TABLE later (id int PRIMARY KEY)")
             assert "Branch" not in parent.run_command("purge", "later")
+            assert "inherited files may hold" in branch.run_command("purge", "orders")
             with pytest.raises(CommandError, match="child; delete them first"):
                 parent.run_command("branch delete", "staging")
             branch.run_command("branch delete", "child")

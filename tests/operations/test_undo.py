@@ -73,32 +73,32 @@ def test_read_time_selects_the_commits_up_to_it(cluster: Cluster) -> None:
 
 
 def test_read_time_follows_its_session_between_backends(cluster: Cluster) -> None:
-    cluster.query("CREATE TABLE flags AS SELECT 1 AS flag")
+    cluster.query("CREATE TABLE flags (id int PRIMARY KEY, flag int); INSERT INTO flags VALUES (1, 1)")
+    # The gateway answers such a read itself once it recurs.
+    read = "SELECT flag FROM flags WHERE id = %s"
     with cluster.connect_postgres() as reader, cluster.connect_postgres() as writer:
+        assert {reader.execute(read, [1], prepare=True).fetchone() for _ in range(20)} == {(1,)}
         reader.execute("SET waterline.read_time = 'now'")
-        for flag in range(2, 5):
+        for flag in range(2, 20):
             writer.execute("UPDATE flags SET flag = %s", [flag])
-            assert reader.execute("TABLE flags").fetchall() == [(1,)]
+            assert reader.execute(read, [1], prepare=True).fetchall() == [(1,)]
 
 
-@pytest.mark.parametrize(
-    ("statement", "sqlstate"),
-    [
-        ("SET waterline.read_time = '2001-01-01'", "72000"),
-        ("SET waterline.read_time = '-infinity'", "72000"),
-        ("SET waterline.read_time = 'tomorrow'", "22023"),
-        ("SET waterline.read_time = 'never'", "22007"),
-        ("ALTER ROLE postgres SET waterline.read_time = 'now'", "22023"),
-        ("SET ROLE pg_read_all_data; SET waterline.read_time = 'now'", "42501"),
-        ("SET ROLE pg_read_all_data; SET waterline.read_time = 'now (LSN 9)'", "42501"),
-    ],
-)
-def test_invalid_read_time_is_refused(cluster: Cluster, statement: str, sqlstate: str) -> None:
+def test_invalid_read_time_is_refused(cluster: Cluster) -> None:
     with cluster.connect_postgres() as connection:
-        with pytest.raises(psycopg.Error) as failure:
-            connection.execute(statement)
-        assert failure.value.sqlstate == sqlstate
-        assert connection.execute("SHOW waterline.read_time").fetchall() == [("",)]
+        for statement, sqlstate in [
+            ("SET waterline.read_time = '2001-01-01'", "72000"),
+            ("SET waterline.read_time = '-infinity'", "72000"),
+            ("SET waterline.read_time = '2999-01-01'", "22023"),
+            ("SET waterline.read_time = 'never'", "22007"),
+            ("ALTER ROLE postgres SET waterline.read_time = 'now'", "22023"),
+            ("SET ROLE pg_read_all_data; SET waterline.read_time = 'now'", "42501"),
+            ("SET ROLE pg_read_all_data; SET waterline.read_time = 'now (LSN 9)'", "42501"),
+        ]:
+            with pytest.raises(psycopg.Error) as failure:
+                connection.execute(statement)
+            assert failure.value.sqlstate == sqlstate, statement
+            assert connection.execute("SHOW waterline.read_time").fetchall() == [("",)]
 
 
 def test_dropped_table_is_restored_with_its_definition(cluster: Cluster) -> None:
@@ -166,7 +166,8 @@ def test_deleted_rows_are_restored_under_another_name(cluster: Cluster) -> None:
 def test_purge_ends_the_history_on_request(start_cluster) -> None:
     cluster: Cluster = start_cluster({"settings.fold_interval_ms": 500}, **SMALL_TOPOLOGY)
     cluster.query("CREATE TABLE people AS SELECT 'zz-secret ' || n AS name FROM generate_series(1, 2) AS n")
-    cluster.tier()
+    # DuckDB leaves a lease of two hours.
+    check_engines(cluster, "SELECT count(*) FROM people", [(2,)])
     time, [old_path] = read_clock(cluster), list_files(cluster)
     cluster.query("DELETE FROM people WHERE name = 'zz-secret 1'")
     assert "86400 s" in cluster.run_command("purge", "people")

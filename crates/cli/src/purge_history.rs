@@ -5,23 +5,51 @@ use std::time::Duration;
 use anyhow::Result;
 use waterline_columnar::manifest::ManifestReader;
 use waterline_columnar::manifest::rpc::{EndHistory, MetadataRequest};
-use waterline_columnar::{FileId, build_branch_config, open_object_store};
+use waterline_columnar::{BranchRecord, FileId, build_branch_config, open_object_store};
 use waterline_metadata::verify::has_table_name;
 use waterline_protocol::config::ObjectStoreConfig;
+use waterline_protocol::log::GetControlState;
 use waterline_protocol::singleton::SingletonClient;
 use waterline_protocol::transport::Transport;
-use waterline_protocol::{ClusterConfig, Role};
+use waterline_protocol::{ClusterConfig, LogClient, Role};
 use waterline_types::record::LeaseHolder;
 use waterline_types::{ControlState, ErrorKind, Lsn, TableId};
 
 use crate::branch::list_stored_branches;
+use crate::tier::request_fold;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const PACK_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A pack keeps its replaced files. Returns a watermark from `lsn` on whose manifest has no pack up to `max_file_id`.
+async fn wait_for_pack_rewrites(
+    config: &ClusterConfig,
+    transport: &Transport,
+    mut lsn: Lsn,
+    max_file_id: FileId,
+) -> Result<Lsn> {
+    let (reader, log) =
+        (ManifestReader::new(open_object_store(&config.object_store)?), LogClient::new(config, transport));
+    loop {
+        reader.load_latest().await?;
+        let manifest = reader.load_first_for_lsn(lsn).await?;
+        let file_count =
+            manifest.iter_files().filter(|file| file.pack.is_some_and(|pack| pack.id <= max_file_id)).count();
+        if file_count == 0 {
+            return Ok(lsn);
+        }
+        eprintln!("waiting: {file_count} files are in packs, which are rewritten within 15 minutes");
+        tokio::time::sleep(PACK_POLL_INTERVAL).await;
+        lsn = request_fold(config, transport, log.call_leader(&GetControlState).await?.lsn).await?;
+    }
+}
 
 /// Returns once no position below `lsn` is readable without a pin, and the files that only those needed are deleted.
 pub async fn end_history(config: &ClusterConfig, transport: &Transport, lsn: Lsn) -> Result<()> {
+    let max_file_id = FileId::generate();
+    let lsn = wait_for_pack_rewrites(config, transport, lsn, max_file_id).await?;
     let metadata = SingletonClient::<MetadataRequest>::new(config, transport, Role::Metadata);
-    let (request, mut reported_obstacle) = (EndHistory { lsn, max_file_id: FileId::generate() }, String::new());
+    let (request, mut reported_obstacle) = (EndHistory { lsn, max_file_id }, String::new());
     loop {
         let obstacle = match metadata.call_active(&request).await {
             Ok(None) => return Ok(()),
@@ -56,7 +84,11 @@ pub async fn print_holders(
     (table_name, tables): (&str, &[TableId]),
     purge_lsn: Lsn,
 ) -> Result<()> {
-    let reader = ManifestReader::new(open_object_store(&config.object_store)?);
+    let store = open_object_store(&config.object_store)?;
+    if BranchRecord::read_record(&*store).await?.is_some() {
+        println!("This cluster is a branch, and its inherited files may hold erased rows until it is deleted.");
+    }
+    let reader = ManifestReader::new(store);
     for (holder, lease) in control.leases.iter().filter(|(_, lease)| lease.lsn < purge_lsn) {
         let LeaseHolder::Pin(pin_name) = holder else { continue };
         // A damaged manifest may have the table. The pin also keeps the rest of its fold, and its packs.

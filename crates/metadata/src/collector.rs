@@ -40,11 +40,18 @@ fn find_repair_range(checkpoints: &[CheckpointName], lsn: Lsn, oldest_number: u6
 pub struct Collector {
     store: Arc<dyn ObjectStore>,
     reader: Arc<ManifestReader>,
+    scans_all_successors: bool,
 }
 
 impl Collector {
     pub fn new(store: Arc<dyn ObjectStore>, reader: Arc<ManifestReader>) -> Self {
-        Self { store, reader }
+        Self { store, reader, scans_all_successors: false }
+    }
+
+    /// Also collects the files that were replaced shortly before the oldest manifest, by reading every retained delta.
+    #[must_use]
+    pub fn scan_all_successors(self) -> Self {
+        Self { scans_all_successors: true, ..self }
     }
 
     /// Returns the oldest manifest that is still needed: one that was current at `cutoff_unix_ms` or later, or that
@@ -151,20 +158,16 @@ impl Collector {
         self.delete_objects(old_paths.collect()).await?;
         let old_deltas = list_deltas(&*self.store, 0).await?.into_iter().filter(|&number| is_old(number));
         self.delete_objects(old_deltas.map(get_delta_path).collect()).await?;
-        let last = self.scan_unfolded_successors(oldest, &mut named_ids).await?;
+        let last = self.scan_successors(oldest, &mut named_ids).await?;
         let is_kept = |id: &FileId| Some(*id) <= max_kept_id || named_ids.contains(id);
         Ok(SweepResult { pin_damage, ..self.sweep_files(is_kept, last.min_new_file_id).await? })
     }
 
     /// While no fold follows `oldest`, as on a full disk, no later manifest can become the oldest. Returns the newest
-    /// one then, and adds to `named_ids` the files of all up to it. Otherwise returns `oldest`.
-    async fn scan_unfolded_successors(
-        &self,
-        oldest: &Arc<Manifest>,
-        named_ids: &mut HashSet<FileId>,
-    ) -> Result<Arc<Manifest>> {
+    /// one then or if `scans_all_successors`, and adds to `named_ids` the files of all up to it. Otherwise returns `oldest`.
+    async fn scan_successors(&self, oldest: &Arc<Manifest>, named_ids: &mut HashSet<FileId>) -> Result<Arc<Manifest>> {
         let (mut current, head) = (oldest.clone(), self.reader.get_cached_latest());
-        if head.watermark != oldest.watermark {
+        if head.watermark != oldest.watermark && !self.scans_all_successors {
             return Ok(current);
         }
         let mut deltas = self.reader.read_deltas(oldest.number + 1..=head.number);

@@ -8,8 +8,9 @@ use waterline_columnar::manifest::format::list_checkpoints;
 use waterline_columnar::manifest::rpc::EndHistory;
 use waterline_columnar::manifest::{CompactionEdit, Edit, Manifest};
 use waterline_protocol::log::{COLLECTION_PROBLEM_PREFIX, GetControlState};
+use waterline_types::record::{Lease, LeaseHolder};
 use waterline_types::schema::MOVED_ROWS;
-use waterline_types::{ErrorKind, Lsn, Record, Result, TableId};
+use waterline_types::{ControlState, ErrorKind, Lsn, Record, Result, TableId};
 
 use crate::abandoned_indexes::drop_purged_indexes;
 use crate::collector::{Collector, SweepResult};
@@ -111,9 +112,10 @@ pub async fn collect_garbage(service: Arc<ActiveService>) {
     let retention = Duration::from_secs(service.node.context.config.settings.retention_seconds);
     let (min_interval, max_interval) = COLLECTION_INTERVAL_LIMITS;
     let mut finished_state = (0, Vec::new());
+    let collector = Collector::new(service.node.store.clone(), service.node.reader.clone());
     loop {
         tokio::time::sleep((retention / COLLECTIONS_PER_RETENTION).clamp(min_interval, max_interval)).await;
-        let failure = run_collection(&service, retention, &mut finished_state).await.err();
+        let failure = run_collection(&service, &collector, retention, &mut finished_state).await.err();
         if let Some(error) = &failure {
             tracing::warn!(%error, "garbage collection failed and will be repeated");
         }
@@ -123,36 +125,64 @@ pub async fn collect_garbage(service: Arc<ActiveService>) {
     }
 }
 
+/// A catalog's lease lasts for hours, whether or not its client still reads. It also stands for later positions.
+async fn advance_catalog_leases(node: &Node, control: &ControlState, lsn: Lsn) -> Result<()> {
+    let lsn = lsn.max(control.retention_floor);
+    for (holder, lease) in control.leases.clone() {
+        if matches!(holder, LeaseHolder::Catalog(_)) && lease.lsn < lsn {
+            node.log
+                .submit(Record::SetLease { holder: LeaseHolder::Catalog(lsn), lease: Lease { lsn, ..lease } })
+                .await?;
+            node.log.submit(Record::ReleaseLease(holder)).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Serves [`EndHistory`].
 pub async fn end_history(service: &ActiveService, request: EndHistory) -> Result<Option<String>> {
     let node = &service.node;
-    let retention = Duration::from_secs(node.context.config.settings.retention_seconds).min(ERASURE_RETENTION);
-    let sweep = run_collection(service, retention, &mut Default::default()).await?;
+    // A collection can outlast the request, which is then repeated.
+    let Ok(mut finished_request) = service.finished_history_request.try_lock() else {
+        return Ok(Some("a collection is running".to_owned()));
+    };
+    if *finished_request == Some(request) {
+        return Ok(None);
+    }
     let control = node.log.call_leader(&GetControlState).await?;
-    let is_complete = |(oldest, result): &(Arc<Manifest>, SweepResult)| {
-        oldest.watermark >= request.lsn && result.min_undecided_file_id.is_none_or(|id| id > request.max_file_id)
-    };
-    let has_old_pack = |manifest: &Manifest| {
-        manifest.iter_files().any(|file| file.pack.is_some_and(|pack| pack.id <= request.max_file_id))
-    };
-    Ok(match sweep.filter(is_complete) {
-        Some((oldest, _)) => has_old_pack(&oldest).then(|| "packs are rewritten within 15 minutes".to_owned()),
-        None if control.get_min_leased_lsn(node.read_expiry_clock()) < request.lsn => {
-            Some("a transaction or a scan reads an earlier position; `waterline status` names it".to_owned())
+    advance_catalog_leases(node, &control, request.lsn).await?;
+    let retention = Duration::from_secs(node.context.config.settings.retention_seconds).min(ERASURE_RETENTION);
+    let mut collector = Collector::new(node.store.clone(), node.reader.clone());
+    // Until then there may be a day of deltas.
+    if control.retention_floor >= request.lsn {
+        collector = collector.scan_all_successors();
+    }
+    if let Some((oldest, result)) = run_collection(service, &collector, retention, &mut Default::default()).await?
+        && oldest.watermark >= request.lsn
+    {
+        if result.min_undecided_file_id.is_none_or(|id| id > request.max_file_id) {
+            *finished_request = Some(request);
+            return Ok(None);
         }
-        None => Some("recent snapshots and running compactions may need the replaced files".to_owned()),
-    })
+        // It raises `min_new_file_id` also in an idle database.
+        service.publish_edit(Edit::Fence).await?;
+    }
+    let obstacle = match control.get_min_leased_lsn(node.read_expiry_clock()) < request.lsn {
+        true => "a transaction or a scan reads an earlier position; `waterline status` names its node",
+        false => "recent snapshots and running compactions may need the replaced files",
+    };
+    Ok(Some(obstacle.to_owned()))
 }
 
 /// `finished_state` is the oldest manifest and the pinned positions of the last collection that left nothing to do.
 /// Returns the oldest manifest and the result of the sweep, if there was one.
 async fn run_collection(
     service: &ActiveService,
+    collector: &Collector,
     retention: Duration,
     finished_state: &mut (u64, Vec<Lsn>),
 ) -> Result<Option<(Arc<Manifest>, SweepResult)>> {
     let node = &service.node;
-    let collector = Collector::new(node.store.clone(), node.reader.clone());
     let mut control = node.log.call_leader(&GetControlState).await?;
     let now_unix_ms = node.read_expiry_clock();
     let min_job_watermark = service.use_scheduler(|scheduler, _, now| scheduler.get_min_job_watermark(now));

@@ -7,7 +7,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use waterline_columnar::manifest::registry::{MemberRegistry, create_registry};
-use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, TieringState};
+use waterline_columnar::manifest::rpc::{EndHistory, MetadataRequest, PublishCompaction, PublishFold, TieringState};
 use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, convert_store_error, get_root_uri};
 use waterline_protocol::analytics::list_granted_tables;
@@ -106,6 +106,7 @@ pub struct ActiveService {
     last_state_request: Mutex<Option<Instant>>,
     /// When `waterline purge --end-history` last asked.
     last_history_request: Mutex<Option<Instant>>,
+    pub finished_history_request: tokio::sync::Mutex<Option<EndHistory>>,
     start_time: Instant,
 }
 
@@ -133,6 +134,7 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
         publications,
         last_state_request: Mutex::default(),
         last_history_request: Mutex::default(),
+        finished_history_request: Default::default(),
         start_time: Instant::now(),
     });
     let mut tasks = tokio::task::JoinSet::new();

@@ -377,10 +377,13 @@ impl ControlState {
         Ok(())
     }
 
-    /// Fails with `SnapshotTooOld` unless `lsn` is readable. Below the floor, only pinned positions are.
+    /// Fails with `SnapshotTooOld` unless `lsn` is readable. Below the floor, only pinned positions are. The pin of a
+    /// branch keeps files for that branch alone.
     pub fn check_retained(&self, lsn: Lsn) -> Result<()> {
         self.check_not_skipped(lsn)?;
-        if lsn < self.retention_floor && !self.leases.values().any(|lease| lease.lsn == lsn) {
+        let keeps_position =
+            |(holder, lease): (&LeaseHolder, &Lease)| lease.lsn == lsn && holder.get_branch_name().is_none();
+        if lsn < self.retention_floor && !self.leases.iter().any(keeps_position) {
             return Err(self.build_floor_error(lsn));
         }
         Ok(())

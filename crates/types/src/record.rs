@@ -57,7 +57,7 @@ pub enum Record {
         holder: LeaseHolder,
         lease: Lease,
     },
-    /// Only in logs of formats 1 and 2.
+    /// Revokes a catalog's lease, and in formats 1 and 2 releases any other.
     ReleaseLease(LeaseHolder),
     /// Removes the leases that have expired at `now_unix_ms`, then raises the retention floor toward `floor`,
     /// but not past any lease other than a pin.

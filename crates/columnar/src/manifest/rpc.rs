@@ -116,7 +116,7 @@ pub struct TieringState {
 
 /// Collects garbage once, with the shortest safe retention. Returns what still keeps a position below `lsn`, or a replaced
 /// file below `max_file_id`. It needs cluster version 6.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndHistory {
     pub lsn: Lsn,
     pub max_file_id: FileId,
