@@ -20,6 +20,8 @@ pub(crate) use self::purge::is_purge_finished;
 const TIER_FAN_IN: usize = 8;
 /// Bounds the number of files that one job reads at once, and so its memory.
 const MAX_INPUT_COUNT: usize = 32;
+/// A shorter retention period lowers it.
+const DEFAULT_MIN_PURGE_DELAY: Duration = Duration::from_secs(2 * 3600);
 
 #[derive(Clone, Debug)]
 pub struct Policy {
@@ -78,7 +80,7 @@ impl Policy {
     pub fn new(settings: &Settings, root_uri: &str) -> Self {
         Self {
             target_file_bytes: settings.target_file_size.as_u64(),
-            min_purge_delay: Duration::from_secs(settings.retention_seconds),
+            min_purge_delay: Duration::from_secs(settings.retention_seconds).min(DEFAULT_MIN_PURGE_DELAY),
             max_purge_delay: Duration::from_secs(settings.max_purge_delay_seconds),
             page_copy_delay: (settings.page_copy_percent > 0)
                 .then(|| Duration::from_millis(settings.fold_interval_ms) * (TIER_FAN_IN as u32 + 2)),
