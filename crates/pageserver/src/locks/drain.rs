@@ -25,7 +25,8 @@ impl<T> LockTable<T> {
             let ranges = self.range_locks.values().flatten().flat_map(|lock| lock.shards.iter());
             let targets = self.waiters.values().flat_map(|waiter| &waiter.request.targets);
             let provisional_locks = self.transactions.values().flat_map(|transaction| &transaction.provisional_locks);
-            let revoked_shards = provisional_locks.flat_map(|locks| locks.revoked_shards.iter());
+            let revoked_shards =
+                provisional_locks.flat_map(|locks| locks.revoked_shards.iter().map(|&(shard, _)| shard));
             let busy_shards: ShardSet = rows
                 .chain(ranges)
                 .chain(revoked_shards)

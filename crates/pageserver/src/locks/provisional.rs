@@ -13,7 +13,7 @@ use foldhash::HashSet;
 use smallvec::SmallVec;
 use waterline_protocol::page::{Lock, LockConflict, LockWait, Resolution};
 use waterline_protocol::transport::Responder;
-use waterline_types::{SessionId, ShardSet, TransactionId};
+use waterline_types::{SessionId, ShardId, TransactionId};
 
 use super::holders::Holder;
 use super::{Conflict, LockTable, RequestId, RowLock, Waiter};
@@ -30,8 +30,8 @@ pub(super) struct ProvisionalLocks {
     min_number: u32,
     /// The key hash and the request number of each lock of these requests that is no longer provisional.
     confirmed_locks: HashSet<(u64, u32)>,
-    /// The commit names the epochs of these shards, even if no lock is left in them.
-    pub revoked_shards: ShardSet,
+    /// The commit names the epochs of these shards, even if no lock is left in them, unless the requests with these numbers are released.
+    pub revoked_shards: BTreeSet<(ShardId, u32)>,
 }
 
 impl ProvisionalLocks {
@@ -132,7 +132,7 @@ impl<T> LockTable<T> {
                     let index = transaction.rows.iter().rposition(is_revoked).expect("a holder has a row lock");
                     let row = transaction.rows.swap_remove(index);
                     transaction.unescalated_row_count = transaction.unescalated_row_count.min(transaction.rows.len());
-                    locks.revoked_shards.insert(row.shard);
+                    locks.revoked_shards.insert((row.shard, row.request_number));
                     self.remove_holder(id, &row);
                 }
                 _ => _ = locks.confirmed_locks.insert(lock_id),
