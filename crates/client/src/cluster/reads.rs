@@ -24,12 +24,7 @@ impl Client {
     }
 
     /// Like `read_rows` for as many leading keys as fit in the process's budget and in one reply of each page server, and at least one.
-    pub(crate) async fn read_leading_rows(
-        &self,
-        table: TableId,
-        keys: &[Bytes],
-        lsn: Lsn,
-    ) -> Result<Vec<Option<RowVersion>>> {
+    pub async fn read_leading_rows(&self, table: TableId, keys: &[Bytes], lsn: Lsn) -> Result<Vec<Option<RowVersion>>> {
         let versions = if keys.len() <= MAX_SHORT_READ_KEY_COUNT {
             self.fetch_rows(table, keys, lsn).await?
         } else {

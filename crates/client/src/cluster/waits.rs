@@ -126,6 +126,14 @@ impl Client {
         while self.poll_holders(id, start_time).await.is_empty() {}
     }
 
+    /// Returns whether an owner has queued the lock request that the process `pid` made at `start_time`.
+    pub async fn is_process_blocked(&self, pid: i32, start_time: Instant) -> bool {
+        let transactions = self.0.session.list_transactions().into_iter();
+        let polls =
+            transactions.filter(|&(_, other_pid)| other_pid == pid).map(|(id, _)| self.poll_holders(id, start_time));
+        futures::future::join_all(polls.collect::<Vec<_>>()).await.iter().any(|holders| !holders.is_empty())
+    }
+
     /// Returns the holders that block `id` after `HOLDER_POLL_INTERVAL`, in a listing that began after `start_time`.
     async fn poll_holders(&self, id: TransactionId, start_time: Instant) -> BTreeSet<Participant> {
         tokio::time::sleep(HOLDER_POLL_INTERVAL).await;

@@ -10,16 +10,18 @@ use tokio::time::{Instant, timeout_at};
 
 /// A store that has answered nothing for this long is not considered saturated.
 pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// A store that is only slow answers within a request's timeout, also if it gets one request at a time.
+const MAX_ANSWER_INTERVAL: Duration = super::DEFAULT_LIMITS.read_timeout;
 pub(super) const MAX_SATURATED_WAIT: Duration = Duration::from_secs(60);
 
-/// Returns `None` once `timeout` has elapsed and `count_answers` has not changed for [`PROGRESS_INTERVAL`].
+/// Returns `None` once `timeout` has elapsed and `count_answers` has not changed for [`MAX_ANSWER_INTERVAL`].
 pub(crate) async fn wait_while_store_answers<T>(
     timeout: Duration,
     count_answers: impl Fn() -> u64,
     mut future: Pin<&mut impl Future<Output = T>>,
 ) -> Option<T> {
     let start_time = Instant::now();
-    let (mut check_time, mut previous_count) = (start_time + timeout.saturating_sub(PROGRESS_INTERVAL), None);
+    let (mut check_time, mut previous_count) = (start_time + timeout.saturating_sub(MAX_ANSWER_INTERVAL), None);
     loop {
         if let Ok(output) = timeout_at(check_time, &mut future).await {
             return Some(output);
@@ -30,7 +32,7 @@ pub(crate) async fn wait_while_store_answers<T>(
         {
             return None;
         }
-        check_time = Instant::now() + PROGRESS_INTERVAL;
+        check_time = Instant::now() + MAX_ANSWER_INTERVAL;
     }
 }
 

@@ -44,8 +44,7 @@ fn build_discard_error() -> Error {
 }
 
 impl Exchange<'_> {
-    /// Returns the reply for the backend.
-    pub(super) async fn execute_request(&mut self, request: Request) -> Result<Reply> {
+    pub(super) async fn execute_row_request(&mut self, request: Request) -> Result<Reply> {
         let (Request::LockInSpeculation(_, locks) | Request::Lock(locks)) = &request else {
             return self.backend.link.execute_request(self.channel, request).await;
         };
