@@ -16,7 +16,8 @@ import pytest
 from harness import ENGINES, wait_until
 
 MIB = 1 << 20
-DISK_BUDGET_BYTES = 64 * MIB
+DISK_BUDGET_BYTES = 32 * MIB
+TRANSCODER_BUDGET_BYTES = 64 * MIB
 MAX_STALENESS_SECONDS = 5
 SETTINGS = {
     "log.disk_budget": DISK_BUDGET_BYTES,
@@ -161,7 +162,7 @@ def measure_staging_files(pid):
 
 
 def test_transcoder_keeps_its_disk_budget(start_cluster):
-    cluster = start_cluster({"transcoder.disk_budget": DISK_BUDGET_BYTES})
+    cluster = start_cluster({"transcoder.disk_budget": TRANSCODER_BUDGET_BYTES})
     create_events_table(cluster)
     insert = "INSERT INTO events SELECT id, repeat('x', 1000)::bytea FROM generate_series({} + 1, {}) AS id"
     with pytest.raises(psycopg.errors.DiskFull, match="transcoder"):
@@ -179,7 +180,7 @@ def test_transcoder_keeps_its_disk_budget(start_cluster):
             peak_bytes = max(peak_bytes, measure_staging_files(pid))
             time.sleep(0.005)
         tiering.result()
-    assert 0 < peak_bytes <= DISK_BUDGET_BYTES
+    assert 0 < peak_bytes <= TRANSCODER_BUDGET_BYTES
     assert cluster.query("SELECT count(*) FROM events WHERE id > 0", "duckdb") == [(200_000,)]
 
 

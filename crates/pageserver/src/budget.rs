@@ -17,7 +17,7 @@ const COLD_READ_BYTES: u64 = MIB / 2;
 const MIN_COLD_READ_COUNT: u64 = 32;
 /// More queued replies would delay the replies to probes on the same connection.
 const MAX_REPLY_BYTES: u64 = 64 * MIB;
-/// The shares of the disk budget at which eviction starts. The rest is for merges and for versions above the watermark.
+/// The shares of the disk budget at which eviction starts. The rest is for merges and for untiered data.
 const EVICTION_SHARES: std::ops::Range<f64> = 0.64..0.70;
 
 #[derive(Clone, Debug)]

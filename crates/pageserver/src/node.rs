@@ -9,7 +9,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use waterline_columnar::{ColumnStore, open_object_store};
 use waterline_protocol::config::DEFAULT_MAX_BACKENDS;
-use waterline_protocol::log::{FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
+use waterline_protocol::log::{
+    FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition, UNTIERED_LIMIT_PERCENT,
+};
 use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_protocol::page::PageRequest;
 use waterline_protocol::priority::raise_thread_priority;
@@ -327,7 +329,9 @@ impl Node {
         }
         (heartbeat.blocking_sessions, heartbeat.has_escalated_locks) =
             server.update_locks(|locks| (locks.list_blocking_sessions(), locks.has_escalated_locks()));
-        heartbeat.untiered_bytes = usage.untiered_bytes;
+        let (untiered_bytes, limit_bytes) = server.store.get_untiered_space(&usage);
+        heartbeat.untiered_bytes = untiered_bytes;
+        heartbeat.disk_budget_bytes = limit_bytes * 100 / UNTIERED_LIMIT_PERCENT;
         if is_flush_failing {
             // Memory is then the only space left, so its use is scaled to the disk budget.
             let used_share =

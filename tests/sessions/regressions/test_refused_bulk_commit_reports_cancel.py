@@ -14,7 +14,7 @@ def count_sqlstates(start_cluster, isolation_level: str) -> dict[str | None, int
     cluster = start_cluster({"log.disk_budget": f"{LOG_BUDGET_MIB}MiB"}, log_nodes=1, page_servers=1, computes=1)
     cluster.query("CREATE TABLE orders (id int PRIMARY KEY, note text); CREATE TABLE attachments (content bytea)")
     cluster.query("INSERT INTO orders SELECT generate_series(1, 10000)")
-    cluster.kill_node("object-store")
+    cluster.kill_node("transcoder-0")
     sqlstate_counts: collections.Counter[str | None] = collections.Counter()
     with cluster.connect_postgres() as connection:
         with pytest.raises(psycopg.errors.DiskFull):

@@ -15,7 +15,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 
 use waterline_protocol::Role;
-use waterline_protocol::log::{HEARTBEAT_INTERVAL, NodeHeartbeat};
+use waterline_protocol::log::{HEARTBEAT_INTERVAL, NodeHeartbeat, UNTIERED_LIMIT_PERCENT};
 use waterline_types::record::SingletonRole;
 use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, Result, SessionId, error};
 
@@ -47,8 +47,6 @@ const HAND_OVER_GRACE_TICKS: u64 = 10_000 / TICK_MS;
 /// How long an active transcoder or metadata service may report a problem before a standby is tried. If the cause is
 /// shared, as in an outage of the object store, they take turns at this interval.
 const PROBLEM_TIMEOUT_TICKS: u64 = 15_000 / TICK_MS;
-/// The part of a page server's disk budget at which writes are refused.
-const PAGE_SERVER_LIMIT_PERCENT: u64 = 80;
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorOptions {
@@ -272,7 +270,7 @@ impl Coordinator {
         let describe = |NodeRecord { heartbeat, .. }: &NodeRecord| DiskUsage {
             node: heartbeat.process.node.clone(),
             untiered_bytes: heartbeat.untiered_bytes,
-            limit_bytes: heartbeat.disk_budget_bytes / 100 * PAGE_SERVER_LIMIT_PERCENT,
+            limit_bytes: heartbeat.disk_budget_bytes / 100 * UNTIERED_LIMIT_PERCENT,
         };
         let disks = self.iter_live_nodes(Role::Pageserver).map(describe);
         disks.filter(|disk| disk.limit_bytes > 0).collect()

@@ -1,10 +1,10 @@
-//! Backpressure: meters writes by the disk that has the least room for data that is not tiered yet.
+//! Backpressure: decides whether a write is admitted, delayed or refused. [`pacing`](super::pacing) chooses the rates.
 //!
-//! Once a disk is half full, the admitted rate is its remaining room divided by [`SLOW_FILL_SECONDS`]. The rate settles
-//! where it equals the rate of folding. If folding has stopped, the room runs out and writes are refused.
+//! **Invariant.** No write is admitted beyond a disk's limit. One that does not fit waits if a fold will free space, and is
+//! refused otherwise.
 //!
-//! Short transactions go first. Each [`WriteClass`] waits in its own queue, bulk writes get only the rate that short ones
-//! leave, and they stop at a lower level. So no bulk write takes the last room from a short one.
+//! Short transactions go first. Each [`WriteClass`] waits in its own queue, bulk writes get the rate that short ones
+//! leave or a small share of it, and they stop at a lower level. So no bulk write takes the last room from a short one.
 //!
 //! Records without row data or attachments pass for longer, but every record that a client can cause has a limit. The room above the
 //! last limit is kept for the records that lead to a truncation.
@@ -16,22 +16,32 @@ use waterline_types::{ControlState, Error, NodeName, Record, Result, SequenceId,
 
 use super::commit_block::{RecordHandle, RecordSummary};
 use super::file_admission::FileAdmission;
-use super::sequencer::MAX_DELAY_TICKS;
+use super::pacing::{BULK_LIMIT_SHARE, Observation, Pacer};
 use super::{Attempt, DiskBudget};
 use crate::consensus::TICK_MS;
 
-const SLOW_FILL_SECONDS: u64 = 4;
-/// Even an empty disk cannot be filled faster than this, since its usage is reported only a few times a second.
-const FAST_FILL_SECONDS: u64 = 1;
-/// The rate is at least this fraction of the limit per second, so that a stall ends in a refusal and not in a hang.
-const MIN_RATE_DIVISOR: u64 = 100;
-/// The ticks for which unused allowance accumulates.
-const BURST_TICKS: i64 = 5;
 /// A commit with more row data is a bulk write.
 const MAX_SHORT_WRITE_BYTES: usize = 128 << 10;
-/// The shares of a disk's limit at which no bulk transaction starts, and at which those that have started are refused.
-const BULK_START_PERCENT: u64 = 70;
-const BULK_LIMIT_PERCENT: u64 = 90;
+/// A write is refused after this delay once folds have stopped.
+const MAX_STOPPED_DELAY_TICKS: u64 = 5000 / TICK_MS;
+/// A shorter absence of the transcoder or the metadata service is a failover, or a new leader's lack of heartbeats.
+const MIN_STOP_TICKS: u64 = 1000 / TICK_MS;
+/// With less lag, paced writes on a disk that is half empty are no problem to report.
+const REPORTED_LAG_SECONDS: f64 = 10.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct AdmissionOptions {
+    /// A write is refused after this delay even while folds advance, so that its client learns the outcome.
+    pub max_delay_ms: u64,
+    /// No write is admitted while an older one than this is not folded.
+    pub max_lag_seconds: Option<f64>,
+}
+
+impl Default for AdmissionOptions {
+    fn default() -> Self {
+        Self { max_delay_ms: MAX_STOPPED_DELAY_TICKS * TICK_MS, max_lag_seconds: None }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WriteClass {
@@ -67,17 +77,16 @@ impl DiskUsage {
         self.limit_bytes.saturating_sub(self.untiered_bytes)
     }
 
-    fn get_bytes_below_percent(&self, percent: u64) -> u64 {
-        (self.limit_bytes / 100 * percent).saturating_sub(self.untiered_bytes)
+    fn get_bulk_free_bytes(&self) -> u64 {
+        self.get_bulk_limit_bytes().saturating_sub(self.untiered_bytes)
     }
 
-    fn is_half_full(&self) -> bool {
-        self.untiered_bytes >= self.limit_bytes / 2
+    fn get_bulk_limit_bytes(&self) -> u64 {
+        (self.limit_bytes as f64 * BULK_LIMIT_SHARE) as u64
     }
 
-    fn get_bytes_per_second(&self) -> u64 {
-        let fill_seconds = if self.is_half_full() { SLOW_FILL_SECONDS } else { FAST_FILL_SECONDS };
-        (self.get_free_bytes() / fill_seconds).max(self.limit_bytes / MIN_RATE_DIVISOR)
+    fn get_used_share(&self) -> f64 {
+        self.untiered_bytes as f64 / self.limit_bytes as f64
     }
 }
 
@@ -90,15 +99,20 @@ pub(super) enum Decision {
 
 #[derive(Debug, Default)]
 pub(super) struct Admission {
-    /// Negative after a write that was larger than the allowance.
-    allowance_bytes: i64,
-    /// A larger write is refused.
+    pacer: Pacer,
+    /// No larger write is admitted.
     free_bytes: u64,
-    /// The same two for bulk writes. Short writes reduce them too.
-    bulk_allowance_bytes: i64,
+    /// The same for bulk writes that do not use the shared allowance. Short writes reduce it too.
     bulk_free_bytes: u64,
-    /// For how long a disk has been at `BULK_START_PERCENT`.
+    /// A write that does not fit waits for a fold if it is no larger than this.
+    max_awaited_bytes: u64,
+    max_delay_ticks: u64,
+    /// For how long tiering has been reported as stopped.
+    stop_ticks: u64,
+    /// For how long folds have been stopped, and no bulk write could start.
     bulk_stall_ticks: u64,
+    /// The records of this term, before compression.
+    record_bytes: u64,
     /// Tiering has stopped, and the open intents have filled a shard's page servers.
     delays_intents: bool,
     files: FileAdmission,
@@ -146,24 +160,63 @@ pub(super) fn limit_open_intents(state: &ControlState, record: &Record, max_byte
 }
 
 impl Admission {
-    /// Called once per tick, with at least one disk. `tiering_delay` says why data would not be tiered.
-    pub fn update(&mut self, disks: &[DiskUsage], tiering_delay: &str) {
-        let slowest_disk = disks.iter().min_by_key(|disk| disk.get_bytes_per_second()).expect("there is a disk");
-        let bytes_per_tick = (slowest_disk.get_bytes_per_second() / 1000 * TICK_MS).max(1) as i64;
-        self.allowance_bytes = (self.allowance_bytes + bytes_per_tick).min(bytes_per_tick * BURST_TICKS);
-        self.bulk_allowance_bytes = (self.bulk_allowance_bytes + bytes_per_tick).min(bytes_per_tick * BURST_TICKS);
-        let get_min_room = |percent| disks.iter().map(|disk| disk.get_bytes_below_percent(percent)).min().unwrap_or(0);
-        self.bulk_free_bytes = get_min_room(BULK_LIMIT_PERCENT);
-        self.bulk_stall_ticks = if get_min_room(BULK_START_PERCENT) > 0 { 0 } else { self.bulk_stall_ticks + 1 };
+    /// Called once per tick, before [`Self::update`]. Returns whether the report has lasted.
+    pub fn confirm_tiering_stop(&mut self, is_reported: bool) -> bool {
+        self.stop_ticks = if is_reported { self.stop_ticks + 1 } else { 0 };
+        self.stop_ticks > MIN_STOP_TICKS
+    }
+
+    pub fn get_record_bytes(&self) -> u64 {
+        self.record_bytes
+    }
+
+    /// Called once per tick. `tiering_delay` says why data would not be tiered.
+    pub fn update(
+        &mut self,
+        observation: &Observation<'_>,
+        state: &ControlState,
+        max_delay_ms: u64,
+        tiering_delay: &str,
+    ) {
+        let Observation { disks, folds, have_folds_stopped, max_lag_seconds, .. } = *observation;
+        self.pacer.update(observation);
+        let find_min = |get_bytes: fn(&DiskUsage) -> u64| disks.iter().map(get_bytes).min().expect("there is a disk");
+        (self.free_bytes, self.bulk_free_bytes) =
+            (find_min(DiskUsage::get_free_bytes), find_min(DiskUsage::get_bulk_free_bytes));
+        // Only the end of its transaction frees the log above an intent. A page server evicts some time after a fold.
+        let will_free_log = folds.lag_seconds.is_some() && state.get_restart_lsn() >= state.watermark.lsn;
+        let log_bytes = disks.last().filter(|_| !will_free_log).map_or(u64::MAX, DiskUsage::get_bulk_free_bytes);
+        self.max_awaited_bytes =
+            if have_folds_stopped { 0 } else { find_min(DiskUsage::get_bulk_limit_bytes).min(log_bytes) };
+        self.max_delay_ticks =
+            (max_delay_ms / TICK_MS).min(if have_folds_stopped { MAX_STOPPED_DELAY_TICKS } else { u64::MAX });
+        let is_bulk_stalled = have_folds_stopped && !self.pacer.has_own_allowance(WriteClass::BulkStart);
+        self.bulk_stall_ticks = if is_bulk_stalled { self.bulk_stall_ticks + 1 } else { 0 };
         self.delays_intents = false;
         tiering_delay.clone_into(&mut self.tiering_delay);
-        let fullest_disk = disks.iter().min_by_key(|disk| disk.get_free_bytes()).expect("there is a disk");
-        self.free_bytes = fullest_disk.get_free_bytes();
-        self.is_slowed = slowest_disk.is_half_full() || fullest_disk.is_half_full();
-        self.cause = match self.is_slowed {
-            true => format!("untiered data is filling the disk budget of {}: {tiering_delay}", fullest_disk.node),
-            false => format!("the disk budget of {} is too small for the writes", fullest_disk.node),
+
+        let fullest_disk = disks.iter().max_by(|left, right| left.get_used_share().total_cmp(&right.get_used_share()));
+        let (fullest_disk, lag_seconds) = (fullest_disk.expect("there is a disk"), folds.lag_seconds.unwrap_or(0.0));
+        let exceeds_max_lag = max_lag_seconds.is_some_and(|seconds| lag_seconds >= seconds);
+        if exceeds_max_lag {
+            (self.free_bytes, self.bulk_free_bytes) = (0, 0);
+        }
+        let is_behind = self.pacer.is_pacing() && lag_seconds >= REPORTED_LAG_SECONDS;
+        self.is_slowed = fullest_disk.get_used_share() >= 0.5 || is_behind || exceeds_max_lag;
+        self.cause = match max_lag_seconds.filter(|_| exceeds_max_lag || is_behind && self.pacer.is_limited_by_lag) {
+            Some(seconds) => {
+                format!("tiering lags by {lag_seconds:.0} s, and max_tiering_lag_seconds is {seconds}: {tiering_delay}")
+            }
+            None if self.is_slowed => {
+                format!("untiered data is filling the disk budget of {}: {tiering_delay}", fullest_disk.node)
+            }
+            None => format!("the disk budget of {} is too small for the writes", fullest_disk.node),
         };
+    }
+
+    /// Returns the delay after which a waiting write is refused.
+    pub fn get_max_delay_ticks(&self) -> u64 {
+        self.max_delay_ticks
     }
 
     /// Follows each update while tiering has stopped. Delays further intents, and so in the end refuses them, if no replica of some
@@ -173,7 +226,7 @@ impl Admission {
         let shards = &state.layout.shards;
         let is_full = |disk: &&DiskUsage| {
             let shard_count = shards.iter().filter(|shard| shard.replicas.contains(&disk.node)).count();
-            open_bytes * shard_count as u64 / shards.len() as u64 > disk.get_bytes_below_percent(BULK_LIMIT_PERCENT)
+            open_bytes * shard_count as u64 / shards.len() as u64 > disk.get_bulk_free_bytes()
         };
         let full_nodes: Vec<_> = disks.iter().filter(is_full).map(|disk| &disk.node).collect();
         let full_shard = shards.iter().find(|shard| shard.replicas.iter().all(|node| full_nodes.contains(&node)));
@@ -186,6 +239,8 @@ impl Admission {
 
     /// Follows each update. `log_bytes` includes the uncommitted records.
     pub fn update_reserve(&mut self, log_bytes: u64, budget: DiskBudget) {
+        self.free_bytes = self.free_bytes.min(budget.get_max_log_bytes().saturating_sub(log_bytes));
+        self.bulk_free_bytes = self.bulk_free_bytes.min(self.free_bytes);
         self.refuses_transactions = log_bytes >= budget.get_max_transaction_log_bytes();
         self.refuses_control_records = log_bytes >= budget.get_max_control_log_bytes();
         self.files.update_usage(log_bytes, budget);
@@ -195,7 +250,7 @@ impl Admission {
     pub fn limit_to_file_system(&mut self, node: &NodeName, free_bytes: u64) {
         self.bulk_free_bytes = self.bulk_free_bytes.min(free_bytes);
         if free_bytes < self.free_bytes {
-            self.free_bytes = free_bytes;
+            (self.free_bytes, self.max_awaited_bytes) = (free_bytes, 0);
             self.cause = format!("the file system of {node} has only {free_bytes} bytes free for the log");
         }
     }
@@ -203,7 +258,7 @@ impl Admission {
     /// Refuses all transactions until the next update.
     pub fn refuse_all(&mut self, cause: String) {
         (self.free_bytes, self.is_slowed, self.refuses_transactions, self.cause) = (0, true, true, cause);
-        self.bulk_free_bytes = 0;
+        (self.bulk_free_bytes, self.max_awaited_bytes) = (0, 0);
     }
 
     /// Fails if `record` would take room that is reserved for more important ones.
@@ -245,26 +300,26 @@ impl Admission {
     }
 
     pub fn describe_problem(&self) -> Option<String> {
-        let effect = if self.is_refusing || self.free_bytes == 0 { "refused" } else { "slowed" };
-        self.is_slowed.then(|| format!("writes are {effect}: {}", self.cause))
+        let effect = if self.is_refusing || self.free_bytes == 0 && self.max_awaited_bytes == 0 {
+            "are refused".to_owned()
+        } else if self.pacer.is_pacing() {
+            format!("are slowed to {:.0} KiB/s", self.pacer.get_short_rate() / 1024.0)
+        } else {
+            "may be slowed".to_owned()
+        };
+        self.is_slowed.then(|| format!("writes {effect}: {}", self.cause))
     }
 
-    pub fn decide_write(&self, write: MeteredWrite) -> Decision {
-        let (free_bytes, has_allowance) = match write.class {
-            WriteClass::Short => (self.free_bytes, self.allowance_bytes > 0),
-            WriteClass::BulkContinuation => {
-                (self.bulk_free_bytes, self.bulk_allowance_bytes > 0 && !self.delays_intents)
-            }
-            WriteClass::BulkStart if self.bulk_stall_ticks > MAX_DELAY_TICKS => return Decision::Refuse,
-            WriteClass::BulkStart => {
-                (self.bulk_free_bytes, self.bulk_allowance_bytes > 0 && self.bulk_stall_ticks == 0)
-            }
-        };
-        match (write.byte_count as u64 > free_bytes, has_allowance) {
-            (true, _) => Decision::Refuse,
-            (false, true) => Decision::Admit,
-            (false, false) => Decision::Delay,
+    pub fn decide_write(&self, MeteredWrite { class, byte_count }: MeteredWrite) -> Decision {
+        let (byte_count, is_short) = (byte_count as u64, class == WriteClass::Short);
+        let fits = byte_count <= if is_short { self.free_bytes } else { self.bulk_free_bytes };
+        let is_held = class == WriteClass::BulkContinuation && self.delays_intents;
+        let can_share = !is_short && self.pacer.has_shared_allowance(byte_count) && byte_count <= self.free_bytes / 2;
+        if !is_held && (fits && self.pacer.has_own_allowance(class) || can_share) {
+            return Decision::Admit;
         }
+        let is_stalled = class == WriteClass::BulkStart && self.bulk_stall_ticks > MAX_STOPPED_DELAY_TICKS;
+        if is_stalled || !fits && byte_count > self.max_awaited_bytes { Decision::Refuse } else { Decision::Delay }
     }
 
     pub fn decide_block(&self, state: &ControlState, block: &FileBlock) -> ValidationOutcome {
@@ -273,10 +328,10 @@ impl Admission {
 
     pub fn charge_record(&mut self, record: &RecordHandle) {
         let RecordSummary { byte_count, metered, .. } = *record.get_summary();
+        self.record_bytes += byte_count as u64;
         match metered {
             Some(write) => {
-                self.allowance_bytes -= if write.class == WriteClass::Short { byte_count as i64 } else { 0 };
-                self.bulk_allowance_bytes -= byte_count as i64;
+                self.pacer.charge_write(write.class, byte_count);
                 self.is_refusing = false;
             }
             None if matches!(record.get_record(), Record::FileBlock(_)) => self.files.charge_block(byte_count),

@@ -8,7 +8,7 @@ use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext, Role};
 
 use super::Event;
 use crate::consensus::ConsensusOptions;
-use crate::node::{CoordinatorOptions, DiskBudget, LockFreeOptions, NodeOptions, PageServerSite};
+use crate::node::{AdmissionOptions, CoordinatorOptions, DiskBudget, LockFreeOptions, NodeOptions, PageServerSite};
 use crate::storage::StorageOptions;
 
 const MAX_CACHE_BYTES: u64 = 64 << 20;
@@ -30,6 +30,10 @@ pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> N
             cache_bytes: (node.memory_budget.as_u64() / 8).min(MAX_CACHE_BYTES) as usize,
         },
         disk_budget: DiskBudget(disk_budget.as_u64()),
+        admission: AdmissionOptions {
+            max_delay_ms: config.settings.retry_timeout_ms / 3 * 2,
+            max_lag_seconds: config.settings.max_tiering_lag_seconds.map(|seconds| seconds.get().into()),
+        },
         coordinator: build_coordinator_options(config),
         max_inline_entry_bytes: MAX_INLINE_ENTRY_BYTES,
         max_entry_record_count: MAX_ENTRY_RECORD_COUNT,

@@ -1,4 +1,8 @@
 //! The use of the budgets, and the eviction of layers that keeps them.
+//!
+//! **Invariant.** Commits above the watermark displace tiered layers only right after a fold, which shows that the object store
+//! works, and only down to [`PROTECTED_PERCENT`]. Otherwise they have the free space, and the log leader holds writes to
+//! [`Store::get_untiered_space`]. Only a large transaction can exceed that.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -16,6 +20,13 @@ use super::{HistoryLimit, ScanBounds, Store};
 const AGING_PERCENT: u64 = 45;
 /// The share of the disk budget for the linked layers and the files of undecided transactions together.
 const INTENT_EVICTION_PERCENT: u64 = 85;
+/// The shares of the disk budget that tiered data keeps in a backlog, and that untiered data can take.
+const PROTECTED_PERCENT: u64 = 45;
+const UNTIERED_PERCENT: std::ops::RangeInclusive<u64> = 22..=45;
+/// The share for both together. The rest is for flushes and merges.
+const WRITABLE_PERCENT: u64 = 92;
+/// Cached rows can take the linked layers further. From here they are evicted in any case, or flushes would fail.
+const FORCED_EVICTION_PERCENT: u64 = 97;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StoreUsage {
@@ -28,7 +39,8 @@ pub struct StoreUsage {
     pub page_cache_bytes: u64,
     /// The memory of the frozen memory tables.
     pub unflushed_bytes: u64,
-    /// The disk bytes of the layers that reach above the watermark.
+    /// The disk bytes of the layers above the watermark. One that spans it counts by its share of LSNs, so that this falls with
+    /// each fold, and a merge does not raise it.
     pub untiered_bytes: u64,
     pub layer_count: usize,
     /// These two omit the copies of the catalog.
@@ -49,10 +61,16 @@ impl Store {
             evicted_lsn: view.evicted_lsn,
             ..StoreUsage::default()
         };
-        for layer in &view.layers {
+        let mut previous_lsn = view.evicted_lsn;
+        for layer in view.layers.iter().rev() {
             let bytes = if layer.get_file().is_some() { &mut usage.index_bytes } else { &mut usage.unflushed_bytes };
             *bytes += layer.get_memory_bytes();
-            usage.untiered_bytes += if layer.get_max_lsn() > watermark { layer.get_disk_bytes() } else { 0 };
+            let max_lsn = layer.get_max_lsn();
+            if max_lsn > watermark {
+                let share = (max_lsn.0 - watermark.0) as f64 / (max_lsn.0 - previous_lsn.min(watermark).0) as f64;
+                usage.untiered_bytes += (layer.get_disk_bytes() as f64 * share) as u64;
+            }
+            previous_lsn = previous_lsn.max(max_lsn);
         }
         for (id, table) in &view.resident_tables {
             usage.index_bytes += table.layer.get_memory_bytes();
@@ -68,7 +86,7 @@ impl Store {
         let mut disk_bytes = view.resident_tables.values().map(|table| table.layer.get_disk_bytes()).sum::<u64>();
         for layer in view.layers.iter_mut().filter(|layer| layer.get_file().is_some()) {
             // Rows that are still to be purged must not be copied to a memory table that counts as purged.
-            layer.is_aging = disk_bytes > self.disk.budget_bytes / 100 * AGING_PERCENT
+            layer.is_aging = disk_bytes > self.get_budget_share(AGING_PERCENT)
                 && layer.get_purge_request_lsn() >= view.purge_request_lsn;
             disk_bytes += layer.get_disk_bytes();
         }
@@ -78,23 +96,58 @@ impl Store {
     /// count, since evicting more layers would not free them sooner.
     pub fn needs_eviction(&self) -> bool {
         let usage = self.get_usage(Lsn::MAX);
-        usage.linked_bytes > self.options.eviction_bytes
+        self.exceeds_limits(usage.linked_bytes, &usage)
+    }
+
+    /// Like [`Self::needs_eviction`], for a store that has versions above `watermark`.
+    pub fn needs_eviction_below(&self, watermark: Lsn, follows_fold: bool) -> bool {
+        let (usage, view) = (self.get_usage(watermark), self.get_view());
+        // The layers above the first untiered one may hold only cached rows, which are not worth an eviction in an outage.
+        let newer_layers = view.layers.iter().rev().skip_while(|layer| layer.get_max_lsn() <= watermark);
+        let older_bytes = usage.linked_bytes.saturating_sub(newer_layers.map(StackedLayer::get_disk_bytes).sum());
+        let can_displace =
+            follows_fold && usage.linked_bytes - usage.untiered_bytes > self.get_budget_share(PROTECTED_PERCENT);
+        let counted_bytes = if can_displace { usage.linked_bytes } else { older_bytes };
+        self.exceeds_limits(counted_bytes, &usage)
+            || usage.linked_bytes > self.get_budget_share(FORCED_EVICTION_PERCENT)
+    }
+
+    fn exceeds_limits(&self, disk_bytes: u64, usage: &StoreUsage) -> bool {
+        disk_bytes > self.options.eviction_bytes
             || usage.index_bytes > self.options.index_budget_bytes
             || self.get_view().iter_all_layers().any(StackedLayer::is_damaged)
+    }
+
+    fn get_budget_share(&self, percent: u64) -> u64 {
+        self.disk.budget_bytes / 100 * percent
+    }
+
+    /// Returns the used bytes and the size of the space for untiered data. Tiered data that has entered it counts as used.
+    pub fn get_untiered_space(&self, usage: &StoreUsage) -> (u64, u64) {
+        let free_bytes = self.get_budget_share(WRITABLE_PERCENT).saturating_sub(usage.linked_bytes);
+        let [min_bytes, max_bytes] =
+            [UNTIERED_PERCENT.start(), UNTIERED_PERCENT.end()].map(|&percent| self.get_budget_share(percent));
+        let limit_bytes = (free_bytes + usage.untiered_bytes).clamp(min_bytes, max_bytes);
+        (usage.untiered_bytes.max(limit_bytes.saturating_sub(free_bytes)), limit_bytes)
     }
 
     pub fn set_intent_bytes(&self, byte_count: u64) {
         self.intent_bytes.store(byte_count, Ordering::Relaxed);
     }
 
+    pub fn has_intents(&self) -> bool {
+        self.intent_bytes.load(Ordering::Relaxed) > 0
+    }
+
     /// Returns whether undecided transactions need the space of tiered layers. They count only up to the eviction threshold, so
     /// that one which cannot fit leaves the newest rows.
-    pub fn needs_space_for_intents(&self, watermark: Lsn) -> bool {
+    pub fn needs_space_for_intents(&self, watermark: Lsn, has_recent_fold: bool) -> bool {
+        let max_percent = if has_recent_fold { INTENT_EVICTION_PERCENT } else { WRITABLE_PERCENT };
         let intent_bytes = self.intent_bytes.load(Ordering::Relaxed);
         intent_bytes > 0 && {
             let usage = self.get_usage(watermark);
             let counted_bytes = intent_bytes.min(self.options.eviction_bytes.saturating_sub(usage.untiered_bytes));
-            usage.linked_bytes + counted_bytes > self.disk.budget_bytes / 100 * INTENT_EVICTION_PERCENT
+            usage.linked_bytes + counted_bytes > self.get_budget_share(max_percent)
         }
     }
 

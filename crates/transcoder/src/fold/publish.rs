@@ -57,6 +57,7 @@ impl Publisher {
     /// Blocks until the manifest's watermark is the fold's. After an error the caller restarts from the manifest.
     /// `is_urgent` says that something waits for the fold, or that the previous one outlasted its interval.
     pub fn publish_fold(self: &Arc<Self>, input: &FoldInput, is_urgent: bool) -> Result<Watermark> {
+        waterline_types::fail_points::pause_if_enabled("fold_publication");
         let start_time = Instant::now();
         let begin = BeginFold { min_file_id: FileId::generate() };
         let plan = self.plan_fold(input, is_urgent)?;

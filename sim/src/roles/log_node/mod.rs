@@ -73,6 +73,7 @@ pub fn start_log_node(
             cache_bytes: settings.cache_bytes,
         },
         disk_budget: settings.disk_budget,
+        admission: Default::default(),
         max_inline_entry_bytes: 300,
         max_entry_record_count: 2,
         lock_free: settings.lock_free,
