@@ -45,6 +45,7 @@ The history's ids are consecutive, so the other rows use `--index-consecutive-ke
 | 4.8 billion | Bitmaps | 340,000-434,000 | 4.3-5.0 | 0.0001-0.003 | 655 MB | 101 core-seconds, 89 s |
 | 500 million | Blocks | 243,000-405,000 | 3.1-3.4 | 0.0001-0.0003 | 1.6 GB | 14 core-seconds, 17 s |
 
+Those files had page copies. With row blocks, eight folds on 500 million consecutive ids gave 424,000 to 940,000 rows a second, at 0.6 to 0.9 µs and 0.002 GETs each.
 With 4.8 billion the bitmaps exceed their 95 MB of memory, and each fold reads them from disk again. A fold's deletes took at least 0.22 s, mostly in four round trips to the store, so these
 rates are limited by latency and rise with the size of the fold.
 
@@ -64,7 +65,8 @@ A real transcoder folded a backlog of 1,194,550 transactions in 4.8 s, on 3 core
 
 ## Compaction at that rate
 
-`bench-fold --compact` gave the CPU time of merging a row: 2.5 µs for an order, 0.75 for a line, 0.6 for an index entry, 2.2 for a customer and 1 for a delete. Jobs took two to four times their CPU time.
+`bench-fold --compact` gave the CPU time of merging a row: 2.5 µs for an order, 0.75 for a line, 0.6 for an index entry, 2.2 for a customer and 1 for a delete. With row blocks, and less load, they were a quarter lower.
+A merge of 8 files took 3.2 s for 1 s of CPU.
 The example `compaction_load` runs the real planner and scheduler on descriptors with those costs, 2 s of waiting for each job, and 8 cores. After 600 s at 300,000 a second:
 
 | Workers, and those for jobs up to 64 MiB | Unmerged files of folds | Busy cores |
@@ -97,4 +99,5 @@ Five files for a key cost 3.5 to 5.4 times today's rewrites: at 40,000 transacti
 
 - **Writes that name no LSN**, such as the deletions of index entries, still take the general search. A row that an index finds and no delete names is the live one, whatever other files hold, so the newest files could be tried first.
 - **A standby has no indexes.** With gaps among 4.8 billion keys, its first fold takes 13 s or more on 8 cores (computed). It could build the indexes of the files that delete files name.
+- **A merge reads each input like a short scan**, starting with single pages, which is probably most of its waiting. Reading ahead from the start needs up to 64 MB more for a single input, and was not tried.
 - **The general search stays**, for those writes, for damaged files, and for row groups with few probes.

@@ -24,7 +24,9 @@ def test_key_index_outlasts_a_restart_but_not_a_purge(start_cluster) -> None:
     orders.check_refunds()
     indexed_key_count, indexed_row_count, searched_row_count = count_fold_rows(cluster)
     assert indexed_key_count < ROW_COUNT
-    assert indexed_row_count > 0.9 * REFUND_COUNT > 9 * searched_row_count
+    assert indexed_row_count > 0.9 * REFUND_COUNT
+    # A background ANALYZE may replace rows of system tables.
+    assert searched_row_count < REFUND_COUNT / 2
 
     cluster.run_command("purge", "orders")
     orders.refund_orders(REFUND_COUNT)
