@@ -60,6 +60,7 @@ async fn load_history(proxy: &Proxy) -> Result<()> {
 #[tokio::main]
 async fn main() -> Result<()> {
     let Options { config, mut upstream_addresses, latency_ms } = Options::parse();
+    rustls::crypto::aws_lc_rs::default_provider().install_default().expect("no provider is installed before main");
     let config = ClusterConfig::load(&config)?;
     let endpoint = config.object_store.endpoint.clone();
     let address = endpoint.strip_prefix("http://").and_then(|address| address.trim_end_matches('/').parse().ok());

@@ -9,16 +9,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Query, Request};
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use object_store::ObjectStore;
 use object_store::path::Path;
+use reqwest::{Certificate, Client};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::spawn_blocking;
@@ -62,9 +60,9 @@ pub struct Proxy {
     bucket: Arc<dyn ObjectStore>,
     /// The cluster's prefix with a trailing slash, or empty.
     root: String,
-    upstream_addresses: Vec<String>,
+    upstream_urls: Vec<String>,
     forwarded_count: AtomicUsize,
-    client: Client<HttpConnector, Body>,
+    client: Client,
     latency: Latency,
     /// One for each core, so that long ranges finish in turn instead of all timing out together.
     chunk_permits: Semaphore,
@@ -89,18 +87,25 @@ fn build_error_reply(status: StatusCode, code: &str, message: &str) -> Response 
 
 impl Proxy {
     pub fn new(config: ClusterConfig, upstream_addresses: Vec<String>, latency_ms: u64) -> Result<Self> {
-        let endpoint = format!("http://{}", upstream_addresses[0]);
-        let store_config = ObjectStoreConfig { endpoint, ..config.object_store.clone() };
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
+        let ca_certificate = config.get_store_node_tls().map(|tls| tls.ca_certificate.clone());
+        let scheme = if ca_certificate.is_some() { "https" } else { "http" };
+        let upstream_urls = Vec::from_iter(upstream_addresses.iter().map(|address| format!("{scheme}://{address}")));
+        let certificates = ca_certificate.as_ref().map(std::fs::read).transpose()?.unwrap_or_default();
+        let client = Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .tls_certs_only(Certificate::from_pem_bundle(&certificates)?)
+            .build()?;
+        let endpoint = upstream_urls[0].clone();
+        let store_config = ObjectStoreConfig { endpoint, ca_certificate, ..config.object_store.clone() };
         Ok(Self {
             store: open_object_store(&store_config)?,
             root: format!("{}/", store_config.prefix.trim_matches('/')).trim_start_matches('/').to_owned(),
             bucket: open_object_store(&ObjectStoreConfig { prefix: String::new(), ..store_config })?,
             config,
-            upstream_addresses,
+            upstream_urls,
             forwarded_count: AtomicUsize::new(0),
-            client: Client::builder(TokioExecutor::new()).build(connector),
+            client,
             latency: Latency::with_default_tail(latency_ms),
             chunk_permits: Semaphore::new(std::thread::available_parallelism()?.get()),
             history: SetOnce::new(),
@@ -144,18 +149,22 @@ impl Proxy {
     }
 
     /// A request for an object goes to the node that stores it, and the others go to each node in turn.
-    async fn forward_request(&self, mut request: Request) -> Result<Response> {
-        let node_count = self.upstream_addresses.len();
+    async fn forward_request(&self, request: Request) -> Result<Response> {
+        let node_count = self.upstream_urls.len();
         let index = match parse_object_key(request.uri().path()) {
             Some(key) => compute_owner_index(&key, node_count),
             None => self.forwarded_count.fetch_add(1, Ordering::Relaxed) % node_count,
         };
-        let (address, path) = (&self.upstream_addresses[index], request.uri().path_and_query());
-        *request.uri_mut() = format!("http://{address}{}", path.map_or("/", |path| path.as_str())).parse()?;
-        Ok(match self.client.request(request).await {
-            Ok(response) => response.map(Body::new),
+        let (parts, body) = request.into_parts();
+        let (url, path) = (&self.upstream_urls[index], parts.uri.path_and_query().map_or("/", |path| path.as_str()));
+        let mut request = self.client.request(parts.method, format!("{url}{path}")).headers(parts.headers);
+        if !body.is_end_stream() {
+            request = request.body(reqwest::Body::wrap_stream(body.into_data_stream()));
+        }
+        Ok(match request.send().await {
+            Ok(response) => axum::http::Response::from(response).map(Body::new),
             Err(cause) => {
-                build_error_reply(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", &format!("{address}: {cause}"))
+                build_error_reply(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", &format!("{url}: {cause}"))
             }
         })
     }

@@ -57,7 +57,7 @@ pub struct ServerOptions {
     pub topology: Topology,
 }
 
-/// Serves the bucket of the cluster's configuration, with TLS if its endpoint is an `https` URL.
+/// Serves the bucket of the cluster's configuration.
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
     let store = &context.config.object_store;
     let convert_key = |key: &waterline_protocol::config::AccessKey| AccessKey {
@@ -73,7 +73,7 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
     });
     let (read_write_key, read_only_key) =
         store.read_write.get_key().zip(store.read_only.as_ref()).expect("a valid configuration has both access keys");
-    let tls = context.config.tls.as_ref().filter(|_| store.endpoint.starts_with("https://"));
+    let tls = context.config.get_store_node_tls();
     let server = Server::open(ServerOptions {
         data_directory: context.node.data_directory.clone(),
         bucket: store.bucket.clone(),

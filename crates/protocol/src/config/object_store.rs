@@ -6,7 +6,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{ClusterConfig, NodeConfig, Role, Secret, is_loopback_host, split_address};
+use super::{ClusterConfig, NodeConfig, Role, Secret, TlsConfig, is_loopback_host, split_address};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +38,15 @@ impl ClusterConfig {
         let mut nodes: Vec<_> = self.iter_nodes(Role::ObjectStore).collect();
         nodes.sort_by_key(|node| &node.name);
         nodes
+    }
+
+    /// The `object-store` nodes use TLS if the endpoint does, or if it is a proxy on loopback in front of other machines.
+    pub fn get_store_node_tls(&self) -> Option<&TlsConfig> {
+        let endpoint = &self.object_store.endpoint;
+        let has_remote_node = self.iter_nodes(Role::ObjectStore).any(|node| !is_loopback_host(node.get_host()));
+        self.tls
+            .as_ref()
+            .filter(|_| endpoint.starts_with("https://") || has_remote_node && !is_remote_http_url(endpoint))
     }
 
     /// Returns [`ObjectStoreConfig::node_addresses`]. Any other endpoint may be a proxy, which must get every request.
