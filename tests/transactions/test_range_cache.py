@@ -24,17 +24,17 @@ SCHEMA = f"""
     INSERT INTO items SELECT 2 * n, n % 20, 'code-' || 2 * n, n, repeat(md5(n::text), 10)
     FROM generate_series(0, {ROW_COUNT - 1}) AS n"""
 SELECT = "SELECT id, owner_id, code, total FROM items"
-# Each query with the same computation on all rows, ascending by id.
+# Each query with the same computation on all rows, ascending by id. `id + 0` rules out a scan of the primary key.
 QUERIES: dict[str, Callable[[list[Row]], list[Row]]] = {
-    f"{SELECT} WHERE owner_id = 3 ORDER BY id": lambda rows: [row for row in rows if row[1] == 3],
-    f"{SELECT} WHERE owner_id = 99 ORDER BY id": lambda rows: [row for row in rows if row[1] == 99],
+    f"{SELECT} WHERE owner_id = 3 ORDER BY id + 0": lambda rows: [row for row in rows if row[1] == 3],
+    f"{SELECT} WHERE owner_id = 99 ORDER BY id + 0": lambda rows: [row for row in rows if row[1] == 99],
     f"{SELECT} WHERE id BETWEEN 20 AND 70 ORDER BY id": lambda rows: [row for row in rows if 20 <= row[0] <= 70],
     f"{SELECT} WHERE id > 40 ORDER BY id LIMIT 5": lambda rows: [row for row in rows if row[0] > 40][:5],
     f"{SELECT} WHERE id < 64 ORDER BY id DESC LIMIT 5": lambda rows: [row for row in rows if row[0] < 64][::-1][:5],
     f"{SELECT} ORDER BY id DESC LIMIT 3": lambda rows: rows[::-1][:3],
     f"{SELECT} WHERE id = 45": lambda rows: [row for row in rows if row[0] == 45],
     f"{SELECT} WHERE code = 'code-45'": lambda rows: [row for row in rows if row[2] == "code-45"],
-    f"{SELECT} WHERE code BETWEEN 'code-40' AND 'code-49' ORDER BY id": lambda rows: [
+    f"{SELECT} WHERE code BETWEEN 'code-40' AND 'code-49' ORDER BY id + 0": lambda rows: [
         row for row in rows if "code-40" <= row[2] <= "code-49"
     ],
     "SELECT count(*), sum(b.total) FROM items a JOIN items b ON b.owner_id = a.owner_id WHERE a.id = 6": lambda rows: [
@@ -255,11 +255,11 @@ def test_cached_reads_equal_uncached_reads_beside_writers(table: Table) -> None:
 @pytest.mark.parametrize("is_in_block", [False, True])
 def test_speculation_reads_cached_ranges_and_sees_each_write(table: Table, is_in_block: bool) -> None:
     """The cache of an idle node is behind the log, so only the validation can find the phantom."""
-    table.writer.execute("CREATE TABLE counts (id int PRIMARY KEY, total bigint); INSERT INTO counts VALUES (1, 0)")
+    table.writer.execute("CREATE TABLE counts (id int PRIMARY KEY, total bigint)")
     statement = """
         UPDATE counts SET total = (SELECT count(*) FROM items WHERE owner_id = %(key)s)
                                   + (SELECT count(*) FROM items WHERE id = %(key)s)
-        WHERE id = 1 RETURNING total"""
+        WHERE id = %(key)s RETURNING total"""
     table.wait_for_subscription(INDEX_QUERY)
 
     def count_rows(key: int) -> list[Row]:
@@ -272,7 +272,9 @@ def test_speculation_reads_cached_ranges_and_sees_each_write(table: Table, is_in
         assert count_rows(key) == [(0,)]
         return table.cluster.get_metrics("compute-1")[name] == request_count
 
+    # A row whose speculation has failed is locked at once afterwards, so each round has its own.
     for key in range(1001, 1007):
+        table.writer.execute("INSERT INTO counts VALUES (%s, 0)", [key])
         wait_until(partial(runs_without_request, key), "a speculation on cached ranges")
         table.writer.execute("INSERT INTO items VALUES (%s, %s, NULL, 0)", [key, -1] if key % 2 else [-key, key])
         assert count_rows(key) == [(1,)]
@@ -328,6 +330,12 @@ def test_ranges_stay_exact_across_gaps_in_the_change_stream(start_cluster) -> No
     """A new leader has no scopes of the commits that the reader's node missed while it was paused."""
     cluster = start_cluster(SETTINGS)
     with create_table(cluster) as table:
+
+        def check_new_connection() -> bool:
+            with table.connect_node(1) as reader:
+                check_queries(reader, list_rows(table.writer))
+            return True
+
         for is_reader_paused, write in zip([False, True], WRITES, strict=False):
             table.wait_for_subscription(INDEX_QUERY)
             table.fill_cache()
@@ -339,9 +347,6 @@ def test_ranges_stay_exact_across_gaps_in_the_change_stream(start_cluster) -> No
             table.writer.execute(write)
             if is_reader_paused:
                 cluster.resume_node("compute-1")
-            with table.connect_node(1) as reader:
-                check_queries(reader, list_rows(table.writer))
-            table.reader.close()
-            table.reader = table.connect_node(1)
+            # The log may have fenced the paused node, which then ends its connections.
+            wait_until(check_new_connection, "compute-1 to serve reads", ignored_errors=(psycopg.OperationalError,))
             cluster.restart_node(leader)
-        table.reader.close()
