@@ -5,7 +5,6 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
-from functools import partial
 from itertools import chain, count
 
 import psycopg
@@ -266,17 +265,19 @@ def test_speculation_reads_cached_ranges_and_sees_each_write(table: Table, is_in
         with table.reader.transaction() if is_in_block else nullcontext():
             return table.reader.execute(statement, {"key": key}).fetchall()
 
-    def runs_without_request(key: int) -> bool:
-        name = "waterline_client_pooled_requests_total"
+    def find_speculating_key() -> int | None:
+        """A failed speculation marks its rows and ranges as contended, so each call uses a new key."""
+        key, name = next(keys), "waterline_client_pooled_requests_total"
+        table.reader.execute("INSERT INTO counts VALUES (%s, 0)", [key])
+        assert count_rows(key) == [(0,)]
         request_count = table.cluster.get_metrics("compute-1")[name]
         assert count_rows(key) == [(0,)]
-        return table.cluster.get_metrics("compute-1")[name] == request_count
+        return key if table.cluster.get_metrics("compute-1")[name] == request_count else None
 
-    # A row whose speculation has failed is locked at once afterwards, so each round has its own.
-    for key in range(1001, 1007):
-        table.writer.execute("INSERT INTO counts VALUES (%s, 0)", [key])
-        wait_until(partial(runs_without_request, key), "a speculation on cached ranges")
-        table.writer.execute("INSERT INTO items VALUES (%s, %s, NULL, 0)", [key, -1] if key % 2 else [-key, key])
+    keys = count(1001)
+    for is_absent_key in [False, True] * 3:
+        key = wait_until(find_speculating_key, "a speculation on cached ranges")
+        table.writer.execute("INSERT INTO items VALUES (%s, %s, NULL, 0)", [key, -1] if is_absent_key else [-key, key])
         assert count_rows(key) == [(1,)]
 
 
