@@ -14,7 +14,7 @@ use waterline_types::{
 
 use crate::lock_free::LockChecker;
 
-pub const TABLE: TableId = TableId(100);
+pub const TABLE: TableId = TableId::FIRST_USER;
 
 /// The commit LSN and the row of an account's version.
 pub type Account = (Lsn, Bytes);

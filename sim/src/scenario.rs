@@ -137,7 +137,11 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
         disk_budget: DiskBudget(*world.choose_item(disk_budgets)),
         cache_bytes: *world.choose_item(&[0, 4 << 10, 1 << 20]),
         max_sync_ms: *world.choose_item(&[1, 5, 30]),
-        lock_free: LockFreeOptions { is_enabled: false, row_cache_bytes: 64 << 10 },
+        // A marked lock is usually repeated at a position that a deposed owner has not reached, which hides that fault.
+        lock_free: LockFreeOptions {
+            is_enabled: planted_fault != Some(PlantedFault::ReadFromDeposedOwner),
+            row_cache_bytes: 64 << 10,
+        },
     };
     if planted_fault == Some(PlantedFault::AcknowledgeBeforeSync) {
         // A smaller cache fails on a read of an unsynced entry, before any is lost.

@@ -71,7 +71,6 @@ pub enum DirectedTransaction {
     Update(u64, Duration),
     /// Rolls back after the duration, as do the following ones.
     Lock(u64, Duration),
-    ReserveForIncrement(u64, Duration),
     /// Inserts the next value of the sequence in a transaction block.
     Insert(Duration),
 }

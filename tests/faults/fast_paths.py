@@ -9,7 +9,7 @@ from harness import Cluster, wait_until
 # The values of `path` in `waterline_client_fast_paths_total`.
 FAST_PATHS = (
     *("cached_read_commit", "statement_validation", "hand_over_commit", "read_with_position"),
-    *("increment_commit", "reserved_increment_commit", "reserved_insert_commit"),
+    *("increment_commit", "lock_free_commit", "reserved_insert_commit"),
     *("background_checks", "background_locks", "lock_batch", "intent", "range_batch", "column_scan", "parallel_scan"),
 )
 METRIC_PATTERN = r'waterline_client_fast_paths_total\{.*path="(\w+)".*|waterline_transport_(\w+_writes)_total.*'

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from faults.fast_paths import FastPathMeter
+from harness import wait_until
 from harness.cluster import Cluster
 from harness.oracle import Oracle
 from harness.sessions import Session, get_summary, open_sessions
@@ -161,7 +162,7 @@ def test_increment_waits_for_a_row_lock(sessions: list[Session], strength: str) 
     assert holder.run("SELECT stock FROM items") == "601"
 
 
-def test_prefetched_rows_are_reserved_without_blocking_writers(sessions: list[Session]) -> None:
+def test_prefetched_rows_are_incremented_without_blocking_writers(sessions: list[Session]) -> None:
     sessions[0].run_checked(
         """CREATE TABLE accounts (id int PRIMARY KEY, balance int);
            INSERT INTO accounts SELECT generate_series(0, 199), 1;
@@ -171,8 +172,9 @@ def test_prefetched_rows_are_reserved_without_blocking_writers(sessions: list[Se
            END $$"""
     )
     depositor, writer = sessions[:2]
+    old_count = count_path_uses(writer.cluster, "increment_commit")
     for key in range(200):
-        # The last deposits only have their rows reserved.
+        # The last deposits only have their rows prefetched.
         amount = 1000 if key < 150 else 0
         deposit = depositor.executor.submit(depositor.connection.execute, "SELECT deposit(%s, %s)", [key, amount])
         if not amount:
@@ -181,7 +183,7 @@ def test_prefetched_rows_are_reserved_without_blocking_writers(sessions: list[Se
         deposit.result()
         expected = {2: 2 + amount, 2 + 2 * amount: 2 + 2 * amount}[int(balance)]
         assert writer.run(f"SELECT balance FROM accounts WHERE id = {key}") == str(expected)
-    assert count_path_uses(writer.cluster, "reserved_increment_commit") > 0
+    assert count_path_uses(writer.cluster, "increment_commit") > old_count
 
 
 def test_explicit_keys_conflict_with_reserved_ones(sessions: list[Session]) -> None:
@@ -202,7 +204,16 @@ def test_explicit_keys_conflict_with_reserved_ones(sessions: list[Session]) -> N
     with ThreadPoolExecutor(len(sessions)) as executor:
         list(executor.map(insert_tickets, range(len(sessions))))
     cluster = sessions[0].cluster
+
+    def revoke_reservation() -> int:
+        """Each explicit key above may have been a duplicate, or in the range of its own node."""
+        for session in sessions[:2]:
+            key = int(inserted_rows[-1].split(",")[0]) + 2 if session is sessions[1] else "DEFAULT"
+            if (result := session.run(f"INSERT INTO tickets VALUES ({key}, 'last') RETURNING *")) != "23505":
+                inserted_rows.append(result)
+        return count_path_uses(cluster, "reservation_revocation")
+
+    wait_until(revoke_reservation, "a revoked reservation")
     cluster.tier(evict=True)
     assert sorted(sessions[0].run("SELECT * FROM tickets").split()) == sorted(inserted_rows)
     assert count_path_uses(cluster, "reserved_insert_commit") > 0
-    assert count_path_uses(cluster, "reservation_revocation") > 0

@@ -193,6 +193,9 @@ impl Server {
                 self.spawn_disk_read(move |server| server.export_versions(&request), |page| responder.send(page));
             }
             PageRequest::Lock(request, responder) => {
+                static LOCK_REQUESTS: std::sync::LazyLock<metrics::Counter> =
+                    std::sync::LazyLock::new(|| metrics::counter!("waterline_pageserver_lock_requests_total"));
+                LOCK_REQUESTS.increment(1);
                 let acquire = |locks: &mut Locks| (locks.acquire_locks(request, responder), self.get_applied_lsn());
                 if let (Some(completion), previous_lsn) = self.update_locks(acquire) {
                     self.complete_lock(completion, previous_lsn);

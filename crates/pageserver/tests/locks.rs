@@ -738,7 +738,7 @@ fn rollback_to_a_savepoint_releases_all_later_escalated_rows() {
 fn nothing_outlasts_its_epoch() {
     let mut owner = Owner::new();
     let build_routed_request = |slot, ids, lsn| Lock { min_lsn: Lsn(lsn), ..build_request(slot, 1, ids, Increment) };
-    assert_eq!(owner.send_request(Lock { wait: LockWait::Revocable, ..build_routed_request(1, 0..1, 2) }), GRANTED);
+    assert_eq!(owner.send_request(build_routed_request(1, 0..1, 2)), GRANTED);
     assert_eq!(owner.send_request(build_routed_request(2, 1..200, 2)), GRANTED);
     assert_eq!(owner.0.list_active_transactions().len(), 2);
     owner.0.set_epochs(vec![Some(Epoch(4)); SHARD_COUNT]);

@@ -14,7 +14,8 @@ pub enum LockMode {
     HolderProbe,
     KeyShare,
     Share,
-    /// Held together by transactions that only add to columns of the row, in any order.
+    /// Shared by transactions that only add to columns of the row, in any order. That is a condition of a lock-free commit. Page
+    /// servers grant it for PostgreSQL's ROW EXCLUSIVE table lock, and to the increments of clients of version 5 and below.
     Increment,
     /// As `NoKeyUpdate`, by a transaction that has only locked the row.
     ForNoKeyUpdate,

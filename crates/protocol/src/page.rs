@@ -202,8 +202,8 @@ pub enum LockWait {
     Never,
     /// Fails at once, for keys that are being inserted. If one exists, the owner releases the request before it replies.
     NeverAndOnlyIfAbsent,
-    /// Reserves the rows for increments instead of locking them: a later grant that conflicts with `Increment` names the
-    /// transaction. If a row has a conflicting holder or a waiter, the reply has the versions but no epochs.
+    /// Takes no lock: the reply has the versions but no epochs. Only clients of cluster version 5 and below send it, to which
+    /// that means that their reservation of the rows was declined.
     Revocable,
     /// Fails with `LockNotAvailable`, even for a provisional holder. The locks are provisional: a request that meets one
     /// causes a [`LockConflict`]. Those of the transaction's requests below `min_number` stop being provisional.

@@ -36,10 +36,9 @@ impl Cluster {
                 cluster.start_transaction(client, build_transaction(account, Duration::from_millis(HOLD_MS)));
             }
         };
-        start_transactions(self, DirectedTransaction::ReserveForIncrement);
+        start_transactions(self, DirectedTransaction::Lock);
         self.operator.sleep_ms(STEP_MS).await;
         world.delayed_page_server.replace(Some(victim.clone()));
-        start_transactions(self, DirectedTransaction::ReserveForIncrement);
         start_transactions(self, DirectedTransaction::Lock);
         self.operator.sleep_ms(STEP_MS).await;
         world.is_load_stopped.set(true);

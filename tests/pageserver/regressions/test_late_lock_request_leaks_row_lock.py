@@ -4,11 +4,29 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import Cluster, wait_until
 from harness.network import create_network
 from harness.oracle import run_statement
-from pageserver.regressions.test_stale_row_reservation_blocks_writers import count_owned_shards, find_lock_owner
 from upgrade.releases import start_unfinalized_cluster
+
+
+def count_owned_shards(cluster: Cluster) -> dict[str, int]:
+    rows = [line.split() for line in cluster.run_command("log shards").splitlines()[1:]]
+    return {row[0]: int(row[2]) for row in rows}
+
+
+def find_lock_owner(cluster: Cluster, account_id: int) -> str:
+    """Locks the row through compute-1, so that the row cache of compute-0 does not get it."""
+
+    def find_holder() -> str | None:
+        names = cluster.get_node_names("pageserver")
+        holders = [name for name in names if cluster.get_metrics(name)["waterline_pageserver_row_locks"] > 0]
+        return holders[0] if len(holders) == 1 else None
+
+    with cluster.connect_postgres(1) as connection, connection.transaction():
+        connection.execute(f"SELECT FROM accounts WHERE id = {account_id} FOR UPDATE")
+        time.sleep(1)
+        return wait_until(find_holder, "one page server with a row lock", 30)
 
 
 @pytest.mark.timeout(300, func_only=True)

@@ -1,4 +1,4 @@
-"""Increments that a long lock has blocked must run as increments again. Exclusive locks would block the next ones."""
+"""Increments that a long lock has blocked take exclusive locks. The next ones must not queue behind them."""
 
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -7,14 +7,9 @@ import pytest
 
 from faults.fast_paths import FastPathMeter
 from harness import Cluster, wait_until
-from harness.pending_queries import receive_outcome, send_queries
+from harness.pending_queries import count_finished, receive_outcome, send_queries
 
-XFAIL_REASON = (
-    "other: After a lock of over a second on a hot row, its waiting increments run one at a time with exclusive locks. "
-    "Over a slow network they can delay the next increments in turn, which cuts the row's rate until its load falls."
-)
 CLIENT_COUNT = 40
-MAX_REQUESTS_PER_ROW = 8
 SCHEMA = """DROP SCHEMA public CASCADE; CREATE SCHEMA public;
     CREATE TABLE products (id int PRIMARY KEY, price int, sale_count int); INSERT INTO products VALUES (1, 5, 0);
     CREATE TABLE sales (price int);
@@ -52,20 +47,45 @@ def count_listed_waits(cluster: Cluster) -> int:
     return len(cluster.query("SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'"))
 
 
-@pytest.mark.xfail(reason=XFAIL_REASON, raises=AssertionError)
+def count_mark_waits(cluster: Cluster) -> float:
+    metrics = map(cluster.get_metrics, cluster.get_node_names("log"))
+    return sum(each.get("waterline_log_mark_waits_total", 0) for each in metrics)
+
+
 @pytest.mark.parametrize("statement", [UPDATE, CALL], ids=["update", "call"])
-def test_few_waiters_lock_the_row_exclusively(cluster: Cluster, stack: ExitStack, statement: bytes) -> None:
+def test_increment_passes_the_queue_of_expired_ones(cluster: Cluster, stack: ExitStack, statement: bytes) -> None:
     holder = stack.enter_context(cluster.connect_postgres())
-    with holder.transaction():
-        holder.execute("SELECT FROM products FOR UPDATE")
-        old_discarded_count, old_commit_count = count_discarded_attempts(cluster), count_increment_commits(cluster)
-        waiters = send_queries(stack, cluster, statement, CLIENT_COUNT)
-        wait_until(lambda: count_discarded_attempts(cluster) - old_discarded_count >= CLIENT_COUNT, "the expiries")
-        wait_until(lambda: count_listed_waits(cluster) >= 1, "the lock waits")
-    assert list(map(receive_outcome, waiters)) == [b"1"] * CLIENT_COUNT
-    assert cluster.query("SELECT sale_count FROM products") == [(CLIENT_COUNT,)]
-    assert cluster.query("SELECT count(*) FROM sales") == [(CLIENT_COUNT if statement == CALL else 0,)]
-    assert count_increment_commits(cluster) - old_commit_count >= CLIENT_COUNT - MAX_REQUESTS_PER_ROW
+    sale_count = 0
+
+    def try_pass_queue() -> bool:
+        """Returns False if the machine was so slow that the last increment expired too."""
+        nonlocal sale_count
+        holder.execute("SELECT * FROM products WHERE id = 1")
+        with ExitStack() as attempt_stack:
+            with holder.transaction():
+                holder.execute("SELECT FROM products FOR UPDATE")
+                old_commit_count = count_increment_commits(cluster)
+                waiters = send_queries(attempt_stack, cluster, statement, 1)
+                wait_until(lambda: count_listed_waits(cluster) >= 1, "the expiry")
+                # This one keeps the row once it gets it, so an increment that is behind it cannot end.
+                [block] = send_queries(attempt_stack, cluster, b"BEGIN; SELECT 1 FROM products FOR UPDATE", 1)
+                wait_until(lambda: count_listed_waits(cluster) >= 2, "the wait of the block")
+                old_wait_count = count_mark_waits(cluster)
+                [last_waiter] = send_queries(attempt_stack, cluster, statement, 1)
+                wait_until(
+                    lambda: count_mark_waits(cluster) > old_wait_count or count_listed_waits(cluster) >= 3, "the wait"
+                )
+            assert receive_outcome(block) == b"1"
+            wait_until(lambda: count_finished([last_waiter]) or count_listed_waits(cluster), "the last increment")
+            has_passed = count_finished([last_waiter]) == 1 and count_increment_commits(cluster) > old_commit_count
+            block.exec_(b"COMMIT")
+            assert list(map(receive_outcome, [*waiters, last_waiter])) == [b"1", b"1"]
+        sale_count += 2
+        return has_passed
+
+    wait_until(try_pass_queue, "an increment that passes the queue")
+    assert cluster.query("SELECT sale_count FROM products") == [(sale_count,)]
+    assert cluster.query("SELECT count(*) FROM sales") == [(sale_count if statement == CALL else 0,)]
 
 
 @pytest.mark.parametrize(("parameter", "sqlstate"), [("lock_timeout", b"55P03"), ("statement_timeout", b"57014")])

@@ -124,15 +124,18 @@ async fn increment_fails_if_its_outdated_result_was_observed_or_the_row_stays_lo
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn new_log_leader_rejects_an_increment_that_was_locked_before_its_term() {
+async fn new_log_leader_loses_no_increment_from_before_its_term() {
     let (cluster, [client, other_client]) = start_cluster(0).await;
     let mut transaction = begin_increment(&client, 1, LONG_TIMEOUT);
-    // This request takes the deferred lock too.
-    transaction.lock(COUNTERS, &encode_key(1), LockMode::Update, WaitPolicy::Block, false).await.unwrap();
     begin_increment(&other_client, 10, LONG_TIMEOUT).commit(cluster.schema_lsn).await.unwrap();
     for node in ["log-0", "log-1", "log-2"] {
         cluster.run_command(&["local", "restart", node]);
     }
-    assert_conflict(transaction.commit(cluster.schema_lsn).await);
-    assert_eq!(read_counter(&client).await, 10);
+    // The commit reads the row again, unless the leader accepts no lock-free commit yet.
+    let expected = match transaction.commit(cluster.schema_lsn).await {
+        Ok(_) => 11,
+        Err(error) if matches!(error.kind, ErrorKind::SerializationFailure | ErrorKind::SessionFenced) => 10,
+        Err(error) => panic!("{error}"),
+    };
+    assert_eq!(read_counter(&client).await, expected);
 }

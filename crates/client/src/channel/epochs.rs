@@ -108,7 +108,7 @@ impl Channel {
     /// contradicts the transaction's cached versions and its writes.
     pub(crate) async fn check_held_locks(&mut self) -> Result<()> {
         match &self.open_transaction {
-            Some(transaction) if !transaction.is_revocable && !transaction.granted_epochs.is_empty() => {
+            Some(transaction) if !transaction.granted_epochs.is_empty() => {
                 transaction.check_session(&self.client)?;
                 self.check_granted_epochs().await
             }

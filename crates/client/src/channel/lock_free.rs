@@ -4,8 +4,8 @@
 //! at the commit's LSN no other transaction has [marked](super::marks) the row in a conflicting mode, and the row is as the
 //! speculation saw it. So the transaction acts as if it took its locks, ran and committed at that LSN.
 //!
-//! Only the commit of a speculation that has read nothing but rows by key has conditions, so it can run again if one fails.
-//! These locks become conditions, on an existing row of a user table:
+//! Only the commit of a speculation on the row cache has conditions. The leader validates all of its reads at that LSN, and it can
+//! run again. Any other read has first taken the deferred locks. These locks become conditions, on an existing row of a user table:
 //!
 //! | Lock | What must be unchanged |
 //! |---|---|
@@ -22,13 +22,14 @@ use tokio::time::Instant;
 use waterline_protocol::marks::{Conditions, MAX_MARK_WAIT_MS, SubmitConditional, Verdict};
 use waterline_protocol::page::LockMode;
 use waterline_transaction::row_cache::Conflict;
-use waterline_types::validation_set::CachedRead;
-use waterline_types::{ColumnMask, Commit, Error, Lsn, Result, error};
+use waterline_types::increment::Increment;
+use waterline_types::validation_set::{CachedRead, CachedReads};
+use waterline_types::{ColumnMask, Commit, Error, Lsn, Result, WriteBatch, error};
 
-use super::marks::{build_row_lock, is_marked_table};
+use super::marks::build_row_lock;
 use super::{Channel, OpenTransaction};
 use crate::Client;
-use crate::request::{DeferredLock, Validation};
+use crate::request::{DeferredIncrement, DeferredLock, Validation, is_marked_table};
 
 /// An increment that has waited this long runs again with an exclusive lock, and only that wait is listed. A waiting commit
 /// gets its turn whenever a holder ends, so this is about the time behind one holder.
@@ -41,7 +42,7 @@ const MAX_BASE_READ_COUNT: u32 = 3;
 pub(super) struct LockFreeState {
     pub conditions: Conditions,
     /// The commit's last cached reads stand for locks.
-    pub version_read_count: usize,
+    version_read_count: usize,
     /// Present if the commit waits for conflicting marks.
     wait_deadline: Option<Instant>,
     base_read_count: u32,
@@ -51,7 +52,7 @@ impl LockFreeState {
     /// Removes from `validation` the locks that become conditions, and adds the reads that those need.
     pub fn take_conditions(&mut self, client: &Client, validation: &mut Validation) -> Result<()> {
         let locks = &mut self.conditions.locks;
-        for increment in validation.increments.iter().filter(|increment| increment.is_lock_free) {
+        for increment in &validation.increments {
             locks.push(build_row_lock(increment.table, &increment.key, LockMode::Increment));
         }
         // Any other condition would fail after the wait if the holder writes the row, so it is not worth one.
@@ -80,24 +81,41 @@ impl LockFreeState {
         Ok(())
     }
 
+    /// Keeps later speculations from failing as the commit with `conditions` and `reads` has.
+    pub fn record_conflicts(
+        &self,
+        client: &Client,
+        conditions: &Conditions,
+        reads: Option<CachedReads>,
+        error: &Error,
+    ) {
+        let (Some(reads), Some(cache)) = (reads, client.0.row_cache.clone()) else { return };
+        if Verdict::from_error(error) == Some(Verdict::RowMarked) {
+            // The leader does not say which row is marked.
+            let locks = conditions.locks.iter().filter(|lock| lock.mode != LockMode::Increment);
+            return locks.for_each(|lock| cache.record_conflict(lock.key_hash, Conflict::for_lock(lock.mode)));
+        }
+        let (client, read_count) = (client.clone(), reads.rows.len() - self.version_read_count);
+        tokio::spawn(async move {
+            let (reads, version_reads) = reads.rows.split_at(read_count);
+            // A row that is locked at once cannot change, so its earlier read needs no conflict of its own.
+            client.fetch_read_position().await.is_ok()
+                && cache.validate_reads_as(version_reads, Conflict::Lock)
+                && cache.validate_reads(reads)
+        });
+    }
+
     pub fn get_max_wait_ms(&self) -> u32 {
         let remaining = self.wait_deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
         MAX_MARK_WAIT_MS.min(remaining.unwrap_or_default().as_millis() as u32)
     }
 }
 
-/// Makes the next speculations request the locks of `conditions` at once. The leader does not say which one has failed.
-pub(super) fn record_conflicts(client: &Client, conditions: &Conditions, error: &Error) {
-    let Some(cache) = &client.0.row_cache else { return };
-    for lock in &conditions.locks {
-        let may_have_failed = match (Verdict::from_error(error), lock.mode) {
-            (_, LockMode::Increment) => false,
-            (None, mode) => mode != LockMode::KeyShare,
-            (Some(verdict), _) => verdict == Verdict::RowMarked,
-        };
-        if may_have_failed {
-            cache.record_conflict(lock.key_hash, Conflict::for_lock(lock.mode));
-        }
+pub(super) fn build_increment(increment: DeferredIncrement, writes: &WriteBatch) -> Result<Increment> {
+    let DeferredIncrement { table, key, valid_lsn, changes, .. } = increment;
+    match writes.iter().position(|write| write.table == table && write.key == key) {
+        Some(write_index) => Ok(Increment { write_index: write_index as u32, valid_lsn, changes }),
+        None => Err(error!(Internal, "an increment of key {key:?} in table {table} has no write")),
     }
 }
 

@@ -5,7 +5,7 @@
 //! commit or run again, and the leader checks at that commit that no such commit came in between.
 
 use waterline_protocol::marks::{MarkRows, Marks, RowLock};
-use waterline_protocol::page::{LockMode, LockTarget, is_commit_lock_table};
+use waterline_protocol::page::{LockMode, LockTarget};
 use waterline_types::key::hash_table_key;
 use waterline_types::{Result, TableId};
 
@@ -13,11 +13,7 @@ use super::Channel;
 use super::locks::{Grant, LockCall};
 use crate::WaitPolicy;
 use crate::fast_path::FastPath;
-
-/// The rows of other tables are never marked, so every commit must lock them.
-pub(super) fn is_marked_table(table: TableId) -> bool {
-    table >= TableId::FIRST_USER && !is_commit_lock_table(table)
-}
+use crate::request::is_marked_table;
 
 pub(super) fn build_row_lock(table: TableId, key: &[u8], mode: LockMode) -> RowLock {
     RowLock { table, key_hash: hash_table_key(table, key), mode }

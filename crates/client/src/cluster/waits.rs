@@ -18,25 +18,11 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a slow speculation looks for the holders that block it.
 const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How long a speculation waits for a lock.
-///
-/// A queue that advances gets the longer limit. An expired waiter makes it advance more slowly, so the later waiters
-/// would reach a short limit too, and the row would never recover.
-#[derive(Clone, Copy)]
-pub(crate) struct WaitLimits {
-    /// Counts from the first poll that shows the holder.
-    per_holder: Duration,
-    total: Duration,
-}
-
-impl WaitLimits {
-    /// The log leader keeps only a few seconds of changes, and rejects older cached reads.
-    pub const EXCLUSIVE: Self = Self { per_holder: HOLDER_POLL_INTERVAL, total: Duration::from_secs(1) };
-
-    /// All increments behind a holder expire together, and each then holds the row exclusively. So a holder that is only
-    /// committing over a slow network must not expire them.
-    pub const INCREMENT: Self = Self { per_holder: Duration::from_secs(1), total: Duration::MAX };
-}
+/// How long a speculation waits behind one holder, from the first poll that shows it.
+const MAX_HOLDER_WAIT: Duration = HOLDER_POLL_INTERVAL;
+/// How long it waits in a queue that advances. An expired waiter makes that advance more slowly, so the later waiters would reach
+/// a short limit too, and the row would never recover. The log leader keeps only a few seconds of changes, and rejects older reads.
+const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
 
 /// The last listing of the client's waits, which its slow speculations share.
 pub(super) struct RecentWaits {
@@ -104,16 +90,17 @@ impl Client {
         Ok(LockWaits { edges, transactions: self.0.session.list_transactions() })
     }
 
-    /// Returns the elapsed time once the wait of `id` exceeds one of `limits`. It does not return for a request that is
+    /// Returns the elapsed time once the wait of `id` exceeds `MAX_HOLDER_WAIT` or `MAX_QUEUE_WAIT`.
+    /// It does not return for a request that is
     /// only slow, as in a cold read or an overload.
-    pub(crate) async fn detect_long_wait(&self, id: TransactionId, limits: WaitLimits) -> Duration {
+    pub(crate) async fn detect_long_wait(&self, id: TransactionId) -> Duration {
         let (start_time, mut first_times) = (Instant::now(), BTreeMap::new());
         loop {
             let (holders, elapsed) = (self.poll_holders(id, start_time).await, start_time.elapsed());
             first_times.retain(|holder, _| holders.contains(holder));
             for holder in holders {
                 let first_time = *first_times.entry(holder).or_insert(elapsed);
-                if elapsed - first_time >= limits.per_holder || elapsed >= limits.total {
+                if elapsed - first_time >= MAX_HOLDER_WAIT || elapsed >= MAX_QUEUE_WAIT {
                     return elapsed;
                 }
             }

@@ -59,17 +59,14 @@ impl<'a> Backend<'a> {
     }
 
     pub async fn run_directed_transaction(&mut self, transaction: DirectedTransaction) {
-        use DirectedTransaction::{Insert, Lock, ReserveForIncrement, Update};
+        use DirectedTransaction::{Insert, Lock, Update};
         let duration = match transaction {
             Update(account, duration) => return self.run_and_check_transaction(Some((account, duration))).await,
-            Lock(_, duration) | ReserveForIncrement(_, duration) | Insert(duration) => duration,
+            Lock(_, duration) | Insert(duration) => duration,
         };
         let hold_lock = async {
             let _ = match transaction {
                 Lock(account, _) => self.lock_account(&encode_key(account), LockMode::Update).await.map(drop),
-                ReserveForIncrement(account, _) => {
-                    self.transaction.get_storage_mut().channel.prefetch_for_increment(TABLE, &encode_key(account)).await
-                }
                 _ => insert_in_block(self.world, self.client, &mut self.transaction, self.free_ids).await,
             };
             std::future::pending::<()>().await;

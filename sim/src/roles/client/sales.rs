@@ -34,7 +34,7 @@ pub async fn run_sale(
     let counter_key = encode_key(world.draw_number(COUNTER_KEYS));
     if world.draw_chance(0.5) {
         let key = if world.draw_chance(0.8) { counter_key.clone() } else { encode_key(COUNTER_KEYS.start) };
-        transaction.get_storage_mut().channel.prefetch_for_increment(TABLE, &key).await?;
+        client.read_rows(TABLE, &[key], client.fetch_read_position().await?.lsn).await?;
     }
     let statement = world.draw_chance(0.3).then(|| BlockStatement::begin(client, transaction));
     if statement.is_none() && world.draw_chance(0.8) {
