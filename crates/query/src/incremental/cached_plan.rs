@@ -15,16 +15,18 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::Resources;
-use super::delta::{Delta, DeltaBuilder, RangeStates, apply_delta};
+use super::delta::{Corrections, Delta, DeltaBuilder, apply_delta};
 use super::history::{Entry, History, Pin, Step};
 use super::layout::Layout;
 use super::plan::RangePlan;
 use super::range_task::{RangeEngine, RangeTask};
-use super::states::{StateFormat, count_bytes};
+use super::states::{RangeStates, StateFormat, count_batch_rows, count_bytes};
 use crate::snapshot::Snapshot;
 use crate::status::wrap_error;
 
 const CONCURRENT_STEP_COUNT: usize = 8;
+/// An entry with fewer groups merges each correction at once.
+const MIN_LARGE_ENTRY_ROW_COUNT: usize = 1024;
 /// Corrections are merged with an entry's other states once they have this fraction of its rows.
 const CORRECTION_DIVISOR: usize = 4;
 /// They are also merged after this time, which removes the keys of deleted groups from memory.
@@ -60,7 +62,7 @@ impl<'a> RangeRun<'a> {
         Ok(snapshot.clone())
     }
 
-    pub async fn compute_range(&self, range_index: usize) -> Result<Vec<RecordBatch>> {
+    pub async fn compute_range(&self, range_index: usize) -> Result<RangeStates> {
         let (CachedPlan { layout, format, resources, .. }, plan) = (self.cached, self.request.plan);
         let (snapshot, max_state_bytes) = (self.refresh_snapshot().await?, resources.max_plan_bytes);
         let task = RangeTask { plan, layout, range_index, snapshot, max_state_bytes };
@@ -71,7 +73,7 @@ impl<'a> RangeRun<'a> {
         }
         metrics::counter!("waterline_query_computed_ranges_total").increment(1);
         let set_schema = |batch: RecordBatch| RecordBatch::try_new(format.schema.clone(), batch.columns().to_vec());
-        Ok(batches.into_iter().map(set_schema).try_collect()?)
+        Ok(RangeStates { batches: batches.into_iter().map(set_schema).try_collect()?, corrections: Vec::new() })
     }
 }
 
@@ -119,7 +121,7 @@ impl CachedPlan {
         pin: &Pin,
         snapshot: &Snapshot,
         is_selected: impl Fn(usize, &Entry) -> bool,
-    ) -> Result<(Vec<Option<Entry>>, RangeStates)> {
+    ) -> Result<(Vec<Option<Entry>>, Corrections)> {
         let (entries, steps) = {
             let history = self.history.lock();
             let entries = history.get_entries().iter().enumerate();
@@ -138,7 +140,7 @@ impl CachedPlan {
     }
 
     /// Returns the states of each range at the position of `pin`, which is that of `request`.
-    pub async fn fetch_states(&self, request: &Request<'_>, pin: &Pin) -> Result<RangeStates> {
+    pub async fn fetch_states(&self, request: &Request<'_>, pin: &Pin) -> Result<Vec<RangeStates>> {
         assert!(pin.get_lsn() == request.snapshot.lsn && request.plan.fingerprint == self.plan.fingerprint);
         let (run, mut range_states) = (RangeRun::new(self, request), vec![None; self.layout.ranges.len()]);
         // The entry that another statement has computed may be of no use here, so the last attempt computes every range.
@@ -147,10 +149,10 @@ impl CachedPlan {
             let (entries, corrections) = self.fetch_corrections(pin, request.snapshot, is_missing).await?;
             let (mut reused_count, mut corrected_count) = (0, 0);
             for (index, (entry, corrections)) in entries.iter().zip(corrections).enumerate() {
-                if let Some((entry, mut batches)) = entry.as_ref().zip(corrections) {
-                    *if batches.is_empty() { &mut reused_count } else { &mut corrected_count } += 1;
-                    batches.extend_from_slice(&entry.batches);
-                    range_states[index] = Some(batches);
+                if let Some((entry, mut corrections)) = entry.as_ref().zip(corrections) {
+                    *if corrections.is_empty() { &mut reused_count } else { &mut corrected_count } += 1;
+                    corrections.extend(entry.get_corrections().cloned());
+                    range_states[index] = Some(RangeStates { batches: entry.batches.clone(), corrections });
                 }
             }
             metrics::counter!("waterline_query_reused_ranges_total").increment(reused_count);
@@ -172,18 +174,18 @@ impl CachedPlan {
                     if may_share && self.history.lock().get_entries()[index].as_ref().is_some_and(is_new) {
                         return Ok(None);
                     }
-                    let batches = run.compute_range(index).await?;
-                    self.history.lock().insert_entry(index, pin, batches.clone());
-                    Ok(Some((index, batches)))
+                    let states = run.compute_range(index).await?;
+                    self.history.lock().insert_entry(index, pin, states.batches.clone());
+                    Ok(Some((index, states)))
                 };
                 let tasks = stream::iter(&missing_indexes).map(|&index| compute_range(index));
-                let replies: Vec<_> = tasks.buffer_unordered(request.engine.get_concurrency()).try_collect().await?;
-                replies.into_iter().flatten().for_each(|(index, batches)| range_states[index] = Some(batches));
+                let replies: Vec<_> =
+                    tasks.buffer_unordered(request.engine.get_concurrency(&self.layout)).try_collect().await?;
+                replies.into_iter().flatten().for_each(|(index, states)| range_states[index] = Some(states));
                 missing_indexes.retain(|&index| range_states[index].is_none());
             }
         }
-        assert!(range_states.iter().all(Option::is_some), "each range must have its states");
-        Ok(range_states)
+        Ok(range_states.into_iter().collect::<Option<_>>().expect("the last attempt has computed each missing range"))
     }
 
     /// Computes the deltas from each entry and pin to `pin`, while the page servers still have their changes.
@@ -207,21 +209,26 @@ impl CachedPlan {
         Ok(())
     }
 
-    /// An entry with many groups keeps its corrections in a last batch, so that their cost is in proportion to the changes.
+    /// An entry with many groups keeps its corrections apart, so that their cost is in proportion to the changes.
     fn correct_entry(&self, entry: &Entry, mut corrections: Vec<RecordBatch>) -> Result<Entry> {
-        let is_due = entry.corrected_at.is_some_and(|time| time.elapsed() > MAX_CORRECTION_AGE);
+        let corrected_at = entry.corrections.as_ref().map_or_else(Instant::now, |(_, time)| *time);
+        let is_due = corrected_at.elapsed() > MAX_CORRECTION_AGE;
         if corrections.is_empty() && !is_due {
             return Ok(entry.clone());
         }
-        let mut batches = entry.batches.to_vec();
-        corrections.extend(entry.corrected_at.and_then(|_| batches.pop()));
-        let count_rows = |batches: &[RecordBatch]| batches.iter().map(RecordBatch::num_rows).sum::<usize>();
-        let row_count = count_rows(&batches);
-        if is_due || row_count < 1024 || count_rows(&corrections) * CORRECTION_DIVISOR >= row_count {
-            let states = self.format.merge_complete_states(&[batches, corrections].concat())?;
-            return Ok(Entry::new(entry.lsn, vec![self.format.compact_states(&states)?]));
+        corrections.extend(entry.get_corrections().cloned());
+        let row_count = count_batch_rows(&*entry.batches);
+        if is_due || row_count < MIN_LARGE_ENTRY_ROW_COUNT.max(count_batch_rows(&corrections) * CORRECTION_DIVISOR) {
+            let states = RangeStates { batches: entry.batches.clone(), corrections };
+            return Ok(Entry::new(entry.lsn, self.merge_range(&states)?));
         }
-        batches.push(self.format.compact_states(&self.format.merge_states(&corrections)?)?);
-        Ok(Entry { corrected_at: entry.corrected_at.or(Some(Instant::now())), ..Entry::new(entry.lsn, batches) })
+        let corrections = self.format.compact_states(&self.format.merge_states(&corrections)?)?;
+        Ok(Entry { corrections: Some((corrections, corrected_at)), ..entry.clone() })
+    }
+
+    /// Returns the batches of an entry without corrections.
+    pub fn merge_range(&self, states: &RangeStates) -> Result<Arc<[RecordBatch]>> {
+        let states = self.format.merge_complete_states(&states.iter_batches().cloned().collect_vec())?;
+        Ok([self.format.compact_states(&states)?].into())
     }
 }

@@ -43,8 +43,8 @@ struct Run {
     row_count: usize,
 }
 
-/// By range: batches of states whose sum is the range's, or `None` if the range must be computed.
-pub type RangeStates = Vec<Option<Vec<RecordBatch>>>;
+/// By range: the states to add to its entry, or `None` if the range must be computed.
+pub type Corrections = Vec<Option<Vec<RecordBatch>>>;
 
 pub struct Delta {
     /// The rows of each of `runs` in turn.
@@ -63,11 +63,11 @@ pub fn apply_delta(
     delta: Option<&Delta>,
     is_negated: bool,
     format: &StateFormat,
-    range_states: &mut RangeStates,
+    corrections: &mut Corrections,
     is_selected: impl Fn(usize) -> bool,
 ) -> Result<()> {
     let Some(delta) = delta else {
-        range_states.iter_mut().enumerate().filter(|(index, _)| is_selected(*index)).for_each(|(_, x)| *x = None);
+        corrections.iter_mut().enumerate().filter(|(index, _)| is_selected(*index)).for_each(|(_, x)| *x = None);
         return Ok(());
     };
     let ((negated_states, is_invalid), mut offset) = (format.negate_states(&delta.states)?, 0);
@@ -77,7 +77,7 @@ pub fn apply_delta(
         } else {
             (is_invalid.slice(offset, run.row_count).count_set_bits() == 0).then_some(&negated_states)
         };
-        match (&mut range_states[run.range_index], states) {
+        match (&mut corrections[run.range_index], states) {
             _ if !is_selected(run.range_index) => {}
             (Some(batches), Some(states)) => batches.push(states.slice(offset, run.row_count)),
             (batches, _) => *batches = None,

@@ -22,15 +22,19 @@ const STEP_RETENTION: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct Entry {
     pub lsn: Lsn,
-    /// Their sum is the range's states.
+    /// One row for each group.
     pub batches: Arc<[RecordBatch]>,
-    /// When corrections that are not merged with the first batch were first added.
-    pub corrected_at: Option<Instant>,
+    /// The states to add to `batches`, and when the first of them were added.
+    pub corrections: Option<(RecordBatch, Instant)>,
 }
 
 impl Entry {
-    pub fn new(lsn: Lsn, batches: Vec<RecordBatch>) -> Self {
-        Self { lsn, batches: batches.into(), corrected_at: None }
+    pub fn new(lsn: Lsn, batches: Arc<[RecordBatch]>) -> Self {
+        Self { lsn, batches, corrections: None }
+    }
+
+    pub fn get_corrections(&self) -> Option<&RecordBatch> {
+        self.corrections.as_ref().map(|(batch, _)| batch)
     }
 
     pub fn is_same_entry(&self, other: &Self) -> bool {
@@ -109,7 +113,7 @@ impl History {
     }
 
     /// Stores the states of a range at the position of `pin`, unless it has a newer entry.
-    pub fn insert_entry(&mut self, range_index: usize, pin: &Pin, batches: Vec<RecordBatch>) {
+    pub fn insert_entry(&mut self, range_index: usize, pin: &Pin, batches: Arc<[RecordBatch]>) {
         if self.entries[range_index].as_ref().is_none_or(|entry| entry.lsn <= pin.get_lsn()) {
             self.entries[range_index] = Some(Entry::new(pin.get_lsn(), batches));
         }
@@ -142,7 +146,9 @@ impl History {
     }
 
     pub fn count_bytes(&self) -> usize {
-        let entry_bytes = count_bytes(self.entries.iter().flatten().flat_map(|entry| &*entry.batches));
+        let entry_bytes = count_bytes(
+            self.entries.iter().flatten().flat_map(|entry| entry.batches.iter().chain(entry.get_corrections())),
+        );
         entry_bytes + self.steps.iter().map(|step| count_step_bytes(step)).sum::<usize>()
     }
 }

@@ -20,6 +20,7 @@ const PREFERRED_RANGE_ROW_COUNT: u64 = 4 << 20;
 const MAX_RANGE_COUNT: u64 = 4096;
 /// Each range reads the unrestricted tables, and can have every group. A range has this many rows for each of those.
 const REPEATED_ROW_DIVISOR: u64 = 16;
+const HASHED_ROW_BYTES: usize = 160;
 
 pub fn count_rows(view: &View, source: &Source) -> u64 {
     let table_files = source.partitions.iter().filter_map(|partition| view.get_table_files(partition.id));
@@ -65,6 +66,8 @@ pub struct Layout {
     pub ranges: Vec<RangeInclusive<i64>>,
     /// The range column, and then the columns of other inputs that are joined with it. Empty with a single range.
     pub restricted_columns: Vec<InputColumn>,
+    /// An estimate of the hash tables of one range, for the tables that are not sorted by their restricted column.
+    pub range_memory_bytes: usize,
     key_prefixes: HashMap<TableId, KeyPrefix>,
 }
 
@@ -76,9 +79,19 @@ impl Layout {
         let row_counts = plan.sources.iter().map(|source| count_rows(view, source)).collect_vec();
         let mut restricted_columns = list_restricted_columns(plan, view, &row_counts);
         let is_restricted = |input: &usize| restricted_columns.iter().any(|column| column.input == *input);
-        let (restricted_inputs, other_inputs): (Vec<_>, Vec<_>) = (0..row_counts.len()).partition(is_restricted);
-        let [row_count, repeated_row_count] =
-            [restricted_inputs, other_inputs].map(|inputs| inputs.iter().map(|&input| row_counts[input]).sum::<u64>());
+        let other_inputs = (0..row_counts.len()).filter(|input| !is_restricted(input));
+        let repeated_row_count: u64 = other_inputs.map(|input| row_counts[input]).sum();
+        let is_sorted =
+            |column: &&InputColumn| find_sort_column(view, &plan.sources[column.input]) == Some(column.position);
+        let (sorted_columns, unsorted_columns): (Vec<&InputColumn>, Vec<_>) =
+            restricted_columns.iter().partition(is_sorted);
+        let [row_count, hashed_row_count] = [&sorted_columns, &unsorted_columns]
+            .map(|columns| columns.iter().map(|column| row_counts[column.input]).sum::<u64>());
+        let [files, unsorted_files] =
+            [sorted_columns, unsorted_columns].map(|columns| list_file_bounds(plan, view, &columns));
+        // Smaller ranges would scan the scattered rows more often, and larger ones of a large table would spill.
+        let scattered_row_count = count_scattered_rows(&unsorted_files, &files);
+        let scattered_divisor = if hashed_row_count > PREFERRED_RANGE_ROW_COUNT { 1 } else { REPEATED_ROW_DIVISOR };
         // Selective filters usually prune files, and would leave most of the ranges empty.
         let selected_row_count = input_row_count.clamp(1, row_count.max(1));
         let range_row_count = (selected_row_count / PREFERRED_RANGE_COUNT)
@@ -86,22 +99,15 @@ impl Layout {
             .max(group_count.saturating_mul(REPEATED_ROW_DIVISOR))
             .saturating_mul(row_count / selected_row_count)
             .max(repeated_row_count * REPEATED_ROW_DIVISOR)
+            .max(scattered_row_count * scattered_divisor)
             .max(row_count.div_ceil(MAX_RANGE_COUNT));
-        let mut files = Vec::new();
-        for column in restricted_columns.iter().filter(|_| range_row_count < row_count / 2) {
-            let source = &plan.sources[column.input];
-            for partition in &source.partitions {
-                let position = source.find_position(partition, column.position);
-                let data_files =
-                    view.get_table_files(partition.id).into_iter().flat_map(|x| x.get_data_files().values());
-                files.extend(data_files.filter_map(|x| Some((x.get_integer_bounds(position?)?, x.info.row_count))));
-            }
-        }
-        let ranges = choose_ranges(&files, range_row_count.min(row_count).max(1) as usize);
+        let files = if range_row_count < row_count / 2 { &files[..] } else { &[] };
+        let ranges = choose_ranges(files, range_row_count.min(row_count).max(1) as usize);
+        let range_memory_bytes = hashed_row_count as usize / ranges.len() * HASHED_ROW_BYTES;
         if ranges.len() == 1 {
             restricted_columns.clear();
         }
-        Self { ranges, restricted_columns, key_prefixes }
+        Self { ranges, restricted_columns, range_memory_bytes, key_prefixes }
     }
 
     pub fn find_range(&self, value: i64) -> usize {
@@ -115,16 +121,40 @@ impl Layout {
     }
 }
 
+/// The bounds of a column in a file, and its row count.
+type FileBounds = (RangeInclusive<i64>, u64);
+
+fn list_file_bounds(plan: &RangePlan, view: &View, columns: &[&InputColumn]) -> Vec<FileBounds> {
+    let mut bounds = Vec::new();
+    for column in columns {
+        let source = &plan.sources[column.input];
+        for partition in &source.partitions {
+            let position = source.find_position(partition, column.position);
+            for file in view.get_table_files(partition.id).iter().flat_map(|files| files.get_data_files().values()) {
+                let values = position.and_then(|position| file.get_integer_bounds(position));
+                bounds.push((values.unwrap_or(i64::MIN..=i64::MAX), file.info.row_count));
+            }
+        }
+    }
+    bounds
+}
+
+/// Returns how many rows of `files` a narrow range of the values in `sorted_files` must scan, on average.
+fn count_scattered_rows(files: &[FileBounds], sorted_files: &[FileBounds]) -> u64 {
+    let values = sorted_files.iter().flat_map(|(values, _)| [*values.start(), *values.end()]);
+    let value_count = values.minmax().into_option().map_or(1, |(min, max)| min.abs_diff(max).max(1)) as f64;
+    let get_share =
+        |values: &RangeInclusive<i64>| (values.start().abs_diff(*values.end()) as f64 / value_count).min(1.0);
+    files.iter().map(|(values, row_count)| get_share(values) * *row_count as f64).sum::<f64>() as u64
+}
+
 fn list_restricted_columns(plan: &RangePlan, view: &View, row_counts: &[u64]) -> Vec<InputColumn> {
     let find_column = |input| Some(InputColumn { input, position: find_sort_column(view, &plan.sources[input])? });
     let Some(range_column) = row_counts.iter().position_max().and_then(find_column) else { return Vec::new() };
     let mut columns = vec![range_column];
-    for (input, keys) in plan.order_joins(range_column.input) {
-        let joins_column = |column: &InputColumn| {
-            let mut pairs = keys.iter().map(|key| key.map(|side| InputColumn::from_integer_expression(side, plan)));
-            pairs.any(|[joined, own]| own == Some(*column) && joined.is_some_and(|joined| columns.contains(&joined)))
-        };
-        let column = find_column(input).filter(joins_column);
+    for (_, keys) in plan.order_joins(range_column.input) {
+        let mut pairs = keys.iter().map(|key| key.map(|side| InputColumn::from_integer_expression(side, plan)));
+        let column = pairs.find_map(|[joined, own]| own.filter(|_| joined.is_some_and(|x| columns.contains(&x))));
         columns.extend(column);
     }
     columns

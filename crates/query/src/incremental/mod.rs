@@ -22,7 +22,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::ArrayRef;
 use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,14 +32,14 @@ use quick_cache::sync::Cache;
 
 pub use self::advance::advance_plans_forever;
 use self::cached_plan::{CachedPlan, RangeRun, Request};
-use self::delta::{RangeStates, apply_delta};
+use self::delta::apply_delta;
 use self::journal::Journal;
 use self::layout::{Layout, count_rows};
 use self::plan::RangePlan;
 pub use self::plan::find_or_push;
 use self::range_task::build_plan;
 use self::registry::Registry;
-use self::states::{StateFormat, count_bytes};
+use self::states::{RangeStates, StateFormat, count_batch_rows};
 pub use self::substitution::IncrementalPlan;
 use self::time_bounds::MovedBounds;
 use crate::estimates::{HASH_ENTRY_BYTES, estimate_row_bytes};
@@ -157,8 +157,12 @@ impl AggregateCache {
         Ok(is_worthwhile.then(|| Arc::new(Layout::choose(plan, &snapshot.view, row_count, group_count))))
     }
 
-    /// Returns the columns of the aggregation of `request`, or `None` if its plan was evicted and `layout` is `None`.
-    async fn fetch_result(&self, request: &Request<'_>, layout: Option<&Arc<Layout>>) -> Result<Option<Vec<ArrayRef>>> {
+    /// Returns the result of `request` by batch, or `None` if its plan was evicted and `layout` is `None`.
+    async fn fetch_result(
+        &self,
+        request: &Request<'_>,
+        layout: Option<&Arc<Layout>>,
+    ) -> Result<Option<Vec<Vec<ArrayRef>>>> {
         let (cached, moved_bounds, pin) = {
             let mut registry = self.registry.lock();
             let (cached, moved_bounds) = match (registry.find_plan(&request.plan.fingerprint), layout) {
@@ -182,12 +186,11 @@ impl AggregateCache {
         if let Some(moved_bounds) = moved_bounds {
             self.move_bounds(&cached, request, moved_bounds, &mut range_states).await?;
         }
-        let batches: Vec<RecordBatch> = range_states.into_iter().flatten().flatten().collect();
         let reservation = MemoryConsumer::new("an incremental report").register(&self.resources.memory_pool);
-        let row_count: usize = batches.iter().map(RecordBatch::num_rows).sum();
-        reservation
-            .try_grow(count_bytes(&batches).min(row_count * estimate_row_bytes(cached.format.schema.fields())))?;
-        cached.format.compute_result(&batches).map(Some)
+        // The ranges usually share their groups.
+        let row_count = range_states.iter().map(|states| count_batch_rows(states.iter_batches())).max().unwrap_or(0);
+        reservation.try_grow(row_count * estimate_row_bytes(cached.format.schema.fields()))?;
+        cached.format.compute_result(&range_states).map(Some)
     }
 
     fn create_plan(&self, request: &Request<'_>, layout: &Arc<Layout>) -> Result<Arc<CachedPlan>> {
@@ -200,27 +203,37 @@ impl AggregateCache {
         cached: &CachedPlan,
         request: &Request<'_>,
         MovedBounds { selection, distance }: MovedBounds,
-        range_states: &mut RangeStates,
+        range_states: &mut [RangeStates],
     ) -> Result<()> {
         let filters = &request.plan.fingerprint.input_filters[selection.column.input];
         let delta = cached.create_delta_builder().compute_filter_change(request.snapshot, selection, filters).await?;
-        apply_delta(delta.as_ref(), false, &cached.format, range_states, |_| true)?;
+        let mut corrections = vec![Some(Vec::new()); range_states.len()];
+        apply_delta(delta.as_ref(), false, &cached.format, &mut corrections, |_| true)?;
         let (run, missing_indexes) =
-            (RangeRun::new(cached, request), range_states.iter().positions(Option::is_none).collect_vec());
+            (RangeRun::new(cached, request), corrections.iter().positions(Option::is_none).collect_vec());
+        for (states, corrections) in range_states.iter_mut().zip(corrections) {
+            states.corrections.extend(corrections.unwrap_or_default());
+        }
         let tasks = stream::iter(&missing_indexes).map(|&index| run.compute_range(index));
-        let replies: Vec<_> = tasks.buffered(request.engine.get_concurrency()).try_collect().await?;
-        missing_indexes.into_iter().zip(replies).for_each(|(index, batches)| range_states[index] = Some(batches));
-        if distance <= MAX_BOUND_DISTANCE {
+        let replies: Vec<_> = tasks.buffered(request.engine.get_concurrency(&cached.layout)).try_collect().await?;
+        missing_indexes.into_iter().zip(replies).for_each(|(index, states)| range_states[index] = states);
+        // Concurrent statements have nearly equal bounds, and only one of them may add a plan.
+        let has_near_plan = |registry: &mut Registry| {
+            let nearest = registry.find_plan(&request.plan.fingerprint);
+            nearest.is_some_and(|(_, bounds)| bounds.is_none_or(|bounds| bounds.distance <= MAX_BOUND_DISTANCE))
+        };
+        if distance <= MAX_BOUND_DISTANCE || has_near_plan(&mut self.registry.lock()) {
             return Ok(());
         }
         let successor = self.create_plan(request, &cached.layout)?;
         let pin = successor.history.lock().pin_position(request.snapshot.lsn);
-        for (index, batches) in range_states.iter().enumerate() {
-            let states = cached.format.merge_complete_states(batches.as_ref().expect("each range has its states"))?;
-            successor.history.lock().insert_entry(index, &pin, vec![cached.format.compact_states(&states)?]);
+        for (index, states) in range_states.iter().enumerate() {
+            successor.history.lock().insert_entry(index, &pin, cached.merge_range(states)?);
         }
         let mut registry = self.registry.lock();
-        if registry.0.get(&cached.plan.fingerprint).is_some_and(|registration| !registration.has_fixed_bounds) {
+        if has_near_plan(&mut registry) {
+            return Ok(());
+        } else if registry.0.get(&cached.plan.fingerprint).is_some_and(|registration| !registration.has_fixed_bounds) {
             registry.0.remove(&cached.plan.fingerprint);
         }
         registry.insert_plan(successor, true);

@@ -39,23 +39,24 @@ pub struct RangeTask<'a> {
 #[async_trait::async_trait]
 pub trait RangeEngine: Sync {
     /// Returns how many tasks to submit at once.
-    fn get_concurrency(&self) -> usize;
+    fn get_concurrency(&self, layout: &Layout) -> usize;
 
-    /// Returns all states of the range, with the columns of `StateFormat::schema`. A group may occur more than once. A task
-    /// has no effects, so an engine may repeat it. Dropping the future cancels it.
+    /// Returns one row for each group of the range, with the columns of `StateFormat::schema`. A task has no effects, so an
+    /// engine may repeat it. Dropping the future cancels it.
     async fn compute_range(&self, task: RangeTask<'_>) -> Result<Vec<RecordBatch>>;
 }
 
 /// Runs tasks on this server, with the cores and the memory of one statement.
 #[async_trait::async_trait]
 impl RangeEngine for Execution {
-    fn get_concurrency(&self) -> usize {
-        CONCURRENT_RANGE_COUNT * self.config.target_partitions()
+    fn get_concurrency(&self, layout: &Layout) -> usize {
+        let max_count = (CONCURRENT_RANGE_COUNT * self.config.target_partitions()).min(layout.ranges.len());
+        (self.ranges.memory_bytes / layout.range_memory_bytes.max(1)).clamp(1, max_count)
     }
 
     async fn compute_range(&self, task: RangeTask<'_>) -> Result<Vec<RecordBatch>> {
         let mut execution = self.clone();
-        let concurrency = self.get_concurrency().min(task.layout.ranges.len());
+        let concurrency = self.get_concurrency(task.layout);
         execution.ranges.memory_bytes /= concurrency;
         // The strategy that avoids hash joins needs its two partitions.
         if self.config.options().optimizer.prefer_hash_join {

@@ -10,6 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::{cmp, numeric};
 use arrow::compute::{concat_batches, filter_record_batch, is_not_null, is_null, nullif};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
+use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::{internal_err, not_impl_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::{AggregateUDF, EmitTo};
@@ -24,6 +25,10 @@ use crate::batch_size::slice_batch;
 use crate::guard::compact_batch;
 
 const MERGED_ROW_COUNT: usize = 8192;
+
+pub fn count_batch_rows<'a>(batches: impl IntoIterator<Item = &'a RecordBatch>) -> usize {
+    batches.into_iter().map(RecordBatch::num_rows).sum()
+}
 
 pub fn count_bytes<'a>(batches: impl IntoIterator<Item = &'a RecordBatch>) -> usize {
     batches.into_iter().map(RecordBatch::get_array_memory_size).sum()
@@ -102,6 +107,20 @@ fn group_rows(
         columns.push(accumulator.evaluate(EmitTo::All)?);
     }
     build_batch(columns)
+}
+
+/// All states of one range.
+#[derive(Clone)]
+pub struct RangeStates {
+    /// One row for each group.
+    pub batches: Arc<[RecordBatch]>,
+    pub corrections: Vec<RecordBatch>,
+}
+
+impl RangeStates {
+    pub fn iter_batches(&self) -> impl Iterator<Item = &RecordBatch> {
+        self.batches.iter().chain(&self.corrections)
+    }
 }
 
 pub struct StateFormat {
@@ -184,9 +203,43 @@ impl StateFormat {
         compact_batch(RecordBatch::try_new(self.schema.clone(), states.columns().to_vec())?)
     }
 
-    /// Returns the columns of the statement's aggregation, given the states of all ranges.
-    pub fn compute_result(&self, batches: &[RecordBatch]) -> Result<Vec<ArrayRef>> {
-        let states = self.merge_complete_states(batches)?;
+    /// Returns the columns of each batch of the statement's aggregation, given the states of all ranges.
+    pub fn compute_result(&self, ranges: &[RangeStates]) -> Result<Vec<Vec<ArrayRef>>> {
+        let batches = match ranges {
+            [range] if self.key_count == self.statement_key_count && self.key_count > 0 => {
+                self.correct_groups(range)?
+            }
+            _ => vec![
+                self.merge_complete_states(&ranges.iter().flat_map(RangeStates::iter_batches).cloned().collect_vec())?,
+            ],
+        };
+        batches.iter().map(|states| self.finish_states(states)).collect()
+    }
+
+    /// Returns one row for each group. Merges only those that may have a correction, since a hash table of millions is slow.
+    fn correct_groups(&self, range: &RangeStates) -> Result<Vec<RecordBatch>> {
+        if range.corrections.is_empty() {
+            return Ok(range.batches.to_vec());
+        }
+        let hasher = RandomState::default();
+        let hash_keys = |batch: &RecordBatch| -> Result<Vec<u64>> {
+            let mut hashes = vec![0; batch.num_rows()];
+            create_hashes(&batch.columns()[..self.key_count], &hasher, &mut hashes)?;
+            Ok(hashes)
+        };
+        let hashes: foldhash::HashSet<u64> = range.corrections.iter().map(hash_keys).flatten_ok().try_collect()?;
+        let (mut batches, mut corrected_batches) = (Vec::new(), range.corrections.clone());
+        for batch in range.batches.iter().flat_map(|batch| slice_batch(batch.clone(), MERGED_ROW_COUNT)) {
+            let is_corrected: BooleanBuffer = hash_keys(&batch)?.iter().map(|hash| hashes.contains(hash)).collect();
+            batches.push(filter_record_batch(&batch, &(!&is_corrected).into())?);
+            corrected_batches.push(filter_record_batch(&batch, &is_corrected.into())?);
+        }
+        batches.push(self.merge_complete_states(&corrected_batches)?);
+        Ok(batches)
+    }
+
+    /// `states` has all groups, unless each is one of the statement's.
+    fn finish_states(&self, states: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let (keys, calls) = states.columns().split_at(self.key_count);
         let mut columns = keys[..self.statement_key_count].to_vec();
         for output in &self.outputs {

@@ -89,8 +89,12 @@ impl IncrementalPlan {
                 columns = self.cache.fetch_result(&request, layout.as_ref()).await?;
             }
             let Some(columns) = columns else { continue };
-            let batch = RecordBatch::try_new(node.schema.inner().clone(), columns)?;
-            plan = replace_node(plan, node, slice_batch(batch, execution.config.batch_size()).collect())?;
+            let mut batches = Vec::new();
+            for columns in columns {
+                let batch = RecordBatch::try_new(node.schema.inner().clone(), columns)?;
+                batches.extend(slice_batch(batch, execution.config.batch_size()));
+            }
+            plan = replace_node(plan, node, batches)?;
         }
         Ok(plan)
     }

@@ -27,7 +27,7 @@ pub struct ScanExec {
     pub schema: SchemaRef,
     pub scans: Arc<[TableScan]>,
     pub partition_count: usize,
-    /// A column index, and the values to which the scan is limited. The column has no NULL.
+    /// A column index, and the values to which the scan is limited. It may keep the rows with NULL.
     pub value_range: Option<(usize, RangeInclusive<i64>)>,
     pub join_filters: Vec<ScanFilter>,
 }
