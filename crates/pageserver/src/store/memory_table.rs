@@ -10,7 +10,7 @@ use waterline_types::{Lsn, Result, TableId};
 
 use super::filter::KeyHash;
 use super::key_index::KeyIndex;
-use super::memory_scan::OrderedIndex;
+use super::memory_scan::{OrderedIndex, WriteList};
 use super::page::Entry;
 use super::{KeyRead, Probe, ReplayPosition, Version};
 
@@ -91,6 +91,7 @@ pub struct Contents {
     index: KeyIndex,
     /// The key records of each table, in insertion order.
     pub key_offsets: BTreeMap<TableId, Vec<u32>>,
+    pub write_lists: BTreeMap<TableId, WriteList>,
     pub max_lsn: Lsn,
     /// A frozen table takes no more versions.
     pub is_frozen: bool,
@@ -108,6 +109,7 @@ impl Contents {
                 key_offset
             });
             self.arena.push_version(key_offset, entry);
+            self.write_lists.entry(table).or_default().push_write(key_offset, self.max_lsn);
             self.max_lsn = self.max_lsn.max(entry.lsn);
         }
     }
