@@ -12,7 +12,7 @@ from harness import Cluster
 
 SERVER = "pageserver-0"
 MAX_CUSTOMER_COUNT = 500_000_000
-SETTINGS = {"pageserver.memory_budget": "24GiB", "pageserver.disk_budget": "40GiB"}
+SETTINGS = {"pageserver.memory_budget": "24GiB", "pageserver.disk_budget": "40GiB", "compute.memory_budget": "16GiB"}
 GET_METRIC = 'waterline_object_store_requests_total{operation="get"}'
 STATEMENTS = {
     "order": "SELECT * FROM orders WHERE order_id = :order_id",
