@@ -20,7 +20,7 @@ pub fn list_preloaded_tables(server: &Server, manifest: &Manifest) -> Vec<TableI
     tables.into_iter().map(|(_, table)| table).collect()
 }
 
-/// Reads do not wait for it. Until their file is loaded, they fetch what they need of it themselves.
+/// Runs beside the first reads, which wait only for their own files.
 pub async fn preload_column_files(server: Arc<Server>) -> Result<()> {
     let select_tables = || {
         let manifest = Arc::clone(server.cold.get_newest_view().get_manifest());

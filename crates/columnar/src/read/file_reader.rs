@@ -296,6 +296,9 @@ impl FileReader {
     }
 
     pub(super) async fn load_directory(&self, file: &FileInfo) -> Result<Arc<Directory>> {
+        if file.name.kind == FileKind::Data {
+            self.expedite_preload(file.name.id).await?;
+        }
         if let Some(directory) = self.0.preloaded_files.get_directory(file.name.id) {
             return Ok(directory);
         }

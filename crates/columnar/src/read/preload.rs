@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use arrow::array::AsArray;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use futures::{StreamExt, future, stream};
+use futures::{FutureExt, StreamExt, future, stream};
 use imbl::ordmap::DiffItem;
 use parking_lot::{Mutex, RwLock};
-use waterline_types::{Result, TableId, error};
+use tokio::sync::OnceCell;
+use waterline_types::{ErrorKind, Result, TableId, error};
 
 use super::FileReader;
 use super::block::MAX_BLOCK_ROW_COUNT;
@@ -36,6 +37,8 @@ const MAX_FAILURE_COUNT: usize = 2 * MAX_CONCURRENT_FILE_COUNT;
 const DIRECTORY_EXPANSION: u64 = 4;
 /// The files of one new manifest may exceed the budget by this fraction, until the next round.
 const NEW_FILE_BUDGET_DIVISOR: u64 = 8;
+/// A read does not wait for a larger preload.
+const MAX_EXPEDITED_BYTES: u64 = 2 << 20;
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// A round visits every file, so it takes the same share of a core at any size.
 const ROUND_INTERVAL_PER_FILE: Duration = Duration::from_micros(100);
@@ -65,6 +68,10 @@ struct Candidate {
 }
 
 impl Candidate {
+    fn get_fetched_bytes(&self) -> u64 {
+        if self.file.name.kind == FileKind::Delete { self.file.size_bytes } else { self.size.disk_bytes }
+    }
+
     fn for_data_file(file: &DataFile) -> Option<Self> {
         let LookupSections::RowBlocks { index_bytes: index_bytes @ 1.., .. } = file.lookup_sections else {
             return None;
@@ -101,8 +108,16 @@ struct Entry {
     manifest_number: u64,
 }
 
+struct PendingFile {
+    candidate: Candidate,
+    manifest_number: u64,
+    result: OnceCell<Result<()>>,
+}
+
 #[derive(Default)]
 struct State {
+    /// Selected, and not loaded yet.
+    pending_files: HashMap<FileId, Arc<PendingFile>>,
     entries: HashMap<FileId, Entry>,
     memory_bytes: u64,
 }
@@ -283,10 +298,23 @@ impl FileReader {
     }
 
     /// Returns the number of `candidates` that it could not load.
-    async fn preload_files(&self, mut candidates: Vec<Candidate>, manifest_number: u64) -> usize {
-        candidates.retain(|candidate| self.get_preloaded_files().get_memory_bytes(candidate.file.name.id).is_none());
-        let (candidate_count, mut failure_count, mut success_count) = (candidates.len(), 0, 0);
-        let loads = stream::iter(candidates).map(|candidate| self.preload_file(candidate, manifest_number));
+    async fn preload_files(&self, candidates: Vec<Candidate>, manifest_number: u64) -> usize {
+        let pending_files: Vec<_> = {
+            let State { entries, pending_files, .. } = &mut *self.get_preloaded_files().state.write();
+            let enter_file = |candidate: Candidate| {
+                let entry = pending_files.entry(candidate.file.name.id);
+                entry
+                    .or_insert_with(|| Arc::new(PendingFile { candidate, manifest_number, result: OnceCell::new() }))
+                    .clone()
+            };
+            candidates
+                .into_iter()
+                .filter(|candidate| !entries.contains_key(&candidate.file.name.id))
+                .map(enter_file)
+                .collect()
+        };
+        let (mut failure_count, mut success_count) = (0, 0);
+        let loads = stream::iter(pending_files.clone()).map(|file| self.load_pending_file(file));
         let count_result = |result: &Result<()>| {
             match result {
                 Ok(()) => success_count += 1,
@@ -298,16 +326,41 @@ impl FileReader {
             future::ready(failure_count < MAX_FAILURE_COUNT)
         };
         loads.buffer_unordered(MAX_CONCURRENT_FILE_COUNT).take_while(count_result).count().await;
-        candidate_count - success_count
+        let mut state = self.get_preloaded_files().state.write();
+        pending_files.iter().for_each(|file| drop(state.pending_files.remove(&file.candidate.file.name.id)));
+        pending_files.len() - success_count
     }
 
-    async fn preload_file(&self, candidate: Candidate, manifest_number: u64) -> Result<()> {
-        let (size, Candidate { file, index_bytes, .. }) = (self.get_size(&candidate), candidate);
+    /// Concurrent callers share one attempt and its result.
+    async fn load_pending_file(&self, file: Arc<PendingFile>) -> Result<()> {
+        let load = || async {
+            let result = self.preload_file(&file.candidate, file.manifest_number).await;
+            self.get_preloaded_files().state.write().pending_files.remove(&file.candidate.file.name.id);
+            result
+        };
+        file.result.get_or_init(load).await.clone()
+    }
+
+    /// Preloads `file` at once if it is queued, since a read would otherwise fetch parts of the same bytes. Damage is left
+    /// to that read, which may not need the damaged part.
+    pub(super) async fn expedite_preload(&self, file: FileId) -> Result<()> {
+        let pending_file = self.get_preloaded_files().state.read().pending_files.get(&file).cloned();
+        let Some(file) = pending_file.filter(|file| file.candidate.get_fetched_bytes() <= MAX_EXPEDITED_BYTES) else {
+            return Ok(());
+        };
+        match self.load_pending_file(file).boxed().await {
+            Err(error) if error.kind == ErrorKind::ObjectStore => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    async fn preload_file(&self, candidate: &Candidate, manifest_number: u64) -> Result<()> {
+        let (size, &Candidate { ref file, index_bytes, .. }) = (self.get_size(candidate), candidate);
         let (memory_bytes, sections) = if file.name.kind == FileKind::Delete {
-            let set = self.build_delete_set(&file).await?;
+            let set = self.build_delete_set(file).await?;
             (set.get_memory_bytes(), Sections::Deletes(set))
         } else {
-            (size.memory_bytes, self.load_block_index(&file, index_bytes).await?)
+            (size.memory_bytes, self.load_block_index(file, index_bytes).await?)
         };
         self.update_preloaded_files(|state| {
             let replaced = state.entries.insert(file.name.id, Entry { sections, memory_bytes, manifest_number });

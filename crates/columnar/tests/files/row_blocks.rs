@@ -103,6 +103,22 @@ async fn concurrent_reads_of_a_block_share_a_request_and_a_short_range_takes_one
 }
 
 #[tokio::test]
+async fn read_during_a_preload_shares_its_requests() {
+    let (mut database, directory) = (create_database().await, tempfile::tempdir().unwrap());
+    database.commit([(encode_key(12), None)]);
+    database.fold().await;
+    let store = ColumnStore::with_disk_cache(database.objects.clone(), CACHE_BYTES, directory.path().into(), 1 << 30);
+    let view = View::new(store.unwrap().get_reader().clone(), database.manifest.clone(), Lsn::MAX);
+    database.objects.take_reads();
+    let keys = [10, 12].map(encode_key);
+    let (missing_count, rows) =
+        futures::join!(view.get_reader().preload_tables(&database.manifest, &[TABLE]), view.get_rows(TABLE, &keys));
+    assert_eq!(Vec::from_iter(rows.unwrap().iter().map(Option::is_some)), [true, false]);
+    // The block index with the directory, the delete file, and the block.
+    assert_eq!((missing_count, database.objects.take_reads().len()), (0, 3));
+}
+
+#[tokio::test]
 async fn rows_of_an_omitted_block_are_read_from_the_pages() {
     let database = create_database().await;
     let (view, expected_rows) = (database.get_cold_view(), database.get_expected_rows(database.lsn));
