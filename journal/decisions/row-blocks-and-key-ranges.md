@@ -1,6 +1,6 @@
 # The formats of row blocks and of key ranges
 
-Status: decided, not built. Both need cluster version 6, and files of earlier formats keep their read path.
+Status: row blocks are built; key ranges are decided, not built. Both need cluster version 6, and files of earlier formats keep their read path.
 
 ## The problem
 
@@ -34,75 +34,57 @@ A dictionary saves 2.5%, and would have to be local for every file, so there is 
 
 The chosen rows add up to 70.6 bytes an order, and the index below to 0.05. Without page copies the computed history of 48 billion orders takes 71.3, so the
 total is **142 bytes an order**, against 116 today. That is for loaded rows, which store no LSN. The prototype's LSNs of single transactions add 15 bytes to the blocks, and
-more to the Parquet columns, today too. Half of that is in `order_lines`, where an order's lines repeat one LSN. Mode 3 below is for them; it was not measured.
+more to the Parquet columns, today too. Half of that is in `order_lines`, where an order's lines repeat one LSN. The mode of runs is for them; it was not measured.
 
-### A block
+### What was built
 
-Integers are little-endian. A varint is that of `types::varint`, and a signed one is zigzag-encoded first.
+`docs/internals/row-blocks.md` has the format. It differs from the plan in these points, each for a reason that the prototype did not show.
 
-| Bytes | Content |
+| Plan | Built | Reason |
+|---|---|---|
+| Keys by byte position only if all have one length | Padded to the longest, with their lengths | Ids below 2^32 are a byte shorter, so nearly every block of the index on `customer_id` mixes lengths |
+| Flags for values that are not 0, and for values that change | One mode of runs | The carry of an id takes about 10 bytes instead of a bit for each row, and the decoder has one mode less |
+| Halve the rows of all blocks if one is too large | That block is omitted, and its rows are read from the pages | One large row no longer affects its row group. The computed history can then size its slots by a sample |
+| Index pages of fixed size, with their own layout | Frames like blocks, 4 bytes for each block | One checksum function, and no padding for a row group of 769 blocks |
+| A bitmap section in large delete files | The page server builds varint gaps from any delete file, in memory | No format changes, and it also covers the small files of folds, which every read must consult. A billion deletes take 1.1 GB instead of 1.9. The price is about 25 core-seconds at each start |
+| Probe the filters of rewrites first | The original's block first, if at most 4% of its file is deleted | Seven filters have 3.5% false positives (computed), and only 2% of the orders are rewritten |
+| No page cache | Blocks are cached, still compressed | Consecutive look-ups would take a GET each. The cache also shares concurrent requests |
+| Page copies are deleted | Their writer stays for cluster versions below 6 | Page servers of b3081022 need them during an upgrade, and the tests of their reader need files |
+
+The manifest needed no new field: `Option<u64>` and an enum with a third variant have the same encoding.
+
+### Results
+
+`bench-cold-tier cold-rows` on 48 billion computed orders, with 30 ms of latency. All roles shared four cores of a machine with a load of 60 to 270, in optimized development
+builds. These are single runs, not alternated, so the counts are reliable and the times are not. The earlier build, c9d6619f, could take only a fifth of the rate.
+
+| | Before | After | After, aged |
+|---|---|---|---|
+| Bytes an order | 115.7 | 141.7 | 145.2 |
+| Cold order: GETs | 3.2-3.8 | 1.000 | 1.025 |
+| KiB | 127-146 | 6.3 | 10 |
+| Page server's µs | 2,160-2,920 | 260-400; 193 in batches of 20 | 325 |
+| Old refund, customers not resident: GETs; µs | 5.1-5.6; 3,200-3,900 | 2.01; 730-1,220 | 2.03; 1,140 |
+| A customer's orders with lines: GETs; ms | 105-118; 330-360 | 33; 120-135 | 66; 245, without the compute node's preload |
+| Compactor's user CPU for a million real orders, s | 4.0 | 4.0 | |
+
+| Change | Gain by itself |
 |---|---|
-| 4 | The low 32 bits of `xxh3_64_with_seed` of the next two fields. The seed is the low 64 bits of the file's id, XOR the block's offset, as in a filter's slice |
-| 2 | The length of the payload |
-| | The payload: the keys, then each column of the directory in order, apart from `_key` |
-| | Padding, which readers ignore. The product writes none; the computed history needs it |
+| Blocks without a preload | 3 GETs for a file's first row, and 2 for later ones |
+| The page server's preload | 1 GET |
+| A read loads its own queued file | The first minute's GETs by reads fell from 1.08 and 1.14 to 1.04. The preload's own requests add 0.08. The aged state was not measured again: it took 3 GETs for over a minute before, when the proxy had too little CPU |
+| The compute node's preload | A customer's orders with lines took 33 GETs instead of 46, and 130 ms instead of 210 |
 
-The checksum is in the block so that the index needs no 4 more bytes for it. It is not a CRC, because the computed history must fix a block's CRC.
+Two wrong guesses:
 
-*Packed* values are a signed varint minimum, a byte with the width in bits, and each value minus the minimum, least significant bit first.
-Differences wrap in 64 bits. An *integer sequence* is a mode byte and the shortest of:
+- I pinned `ID.indexes` on the disk. That also pinned the filters of rewrites in the same local files, they filled the cache, and a quarter of the block indexes were never stored: 1.24 GETs. The block index now has its own local file.
+- I expected the signing key to matter. All of signing is 8% of the CPU, and its hashes under 1%.
 
-| Mode | Content |
-|---|---|
-| 0 | The values, packed |
-| 1 | The first value as a signed varint, and the differences, packed |
-| 2 | A packed flag for each value that is not 0, and those values, packed |
-| 3 | A packed flag for each value that differs from its predecessor, the first included, and those values, packed |
+**The aim of 150 µs is not shown.** The profile is flat: the kernel takes 34%, mostly for waking threads; building and sending the GET 20%, and its connection 11%; the request's own connection 14%;
+decoding the row 6%; opening and reading the index 5%. Allocation is 18% across those. Connections were already pooled. A GET that bypasses `object_store` and `reqwest` could save about a fifth (inferred), and would have to repeat
+their retries, TLS settings and credentials, so it was not built. Measure on an idle machine first.
 
-A *string sequence* is a varint with the number of distinct strings, if those are at most a quarter of the values, and otherwise 0. With distinct strings,
-an integer sequence of each value's index follows. Then come an integer sequence of the lengths, a varint of twice the stored size, plus 1 if it is compressed,
-and the concatenated bytes. From 256 bytes on they are one Zstandard frame at level 1, if that is shorter.
-
-A column starts with a byte: 0 if all values are null, 1 if none is, and 2 before an integer sequence of flags. The values that are not null follow, as
-`arrays_to_rows::ValueReader` returns them: an integer sequence for `Int`, two for the halves of a decimal of over 18 digits, and a string sequence for `Bytes`.
-`_lsn` and `_exceptional` are ordinary columns, so `encode_row` builds the row as it does now.
-
-The keys start with a varint. If all have one length of at most 32 bytes, it is that length, and an integer sequence follows for each byte position, whose
-values count modulo 256. That takes no bits for a constant byte or for consecutive ids. The search narrows the rows one position at a time. Otherwise it is 0, and a
-string sequence follows.
-
-A row group has one number of rows for all its blocks, so that a row's position is `block × rows + row`. It is the greatest power of two up to 1,024 for which
-the average block takes at most 8 KiB. If a block would exceed 65,535 bytes, the writer halves the number, and below 1 it writes no blocks for that row group.
-
-### The block index
-
-A file has one section, before its directory, so that one GET fetches it. It consists of index pages of 1,056 bytes, and no page spans two row groups.
-
-| Bytes | Content |
-|---|---|
-| 4 | A checksum of the rest, computed like a block's |
-| 8 | The offset of the page's first block. Blocks are adjacent |
-| 8 | `base`, the *key number* of its first block's first key |
-| 2 | The length of the prefix that all keys of its blocks share |
-| 1 | `shift`, the least for which the next field fits for the last key of its last block |
-| 9 | Zero |
-| 256 × 4 | For each block: `(key number of its first key - base) >> shift` in 2 bytes, and its length in 2. Unused entries are zero |
-
-A key's number is the 8 bytes after the shared prefix, big-endian and padded with zeros, so it never descends. A look-up computes `q` for its key in the same way.
-It fetches from the last block whose entry is below `q`, or the first block, through the last whose entry is at most `q`, with one GET. That is right for any keys. It is more than
-one block when an entry equals `q`, which for evenly spread keys happens in under 1% of the look-ups (computed). If over 8 adjacent entries are equal, the writer ends the page
-early; the directory therefore has each page's first block too.
-
-`RowGroup` gains, as directory version 3, `blocks: Option<{ block_row_count, first_index_page, pages: Vec<(first_key, first_block)> }>`, and `Directory` the
-section's `Extent`. Such a row group has no page copies and no look-up index. A page server fetches the section and the directory, which are adjacent, when it starts and before it uses a
-new manifest. It keeps the section in `ID.indexes` and the directory in memory, and reads one page with `pread`. For 48 billion orders that is 375 million blocks of
-orders, 141 million of lines and 57 million others: 2.4 GB on disk, and 2.2 million first keys, about 50 MB if packed (computed).
-
-A look-up probes the local filters of the rewrite files first, as now, so a rewritten row also takes one GET. It then needs the deletes without a request. A delete file of over 64 KiB
-gains a section with, for each target and each 65,536 positions, the sorted low 16 bits, or a bitmap of 8 KiB from 4,096 deletes on. That is 1.9 GB for a billion deletes (computed).
-It has no LSNs, so a read below the file's `max_lsn` uses the Parquet pages.
-
-In the computed history, a block becomes a slot in `layout/segments.rs`, with the template's bytes for the columns that repeat. The index then differs only in `base`, the key numbers and the checksums.
+The limits on concurrent cold reads of one page server were its background threads, now half of the cores instead of a quarter, and remain 512 requests in flight: 17,000 a second at 30 ms (computed).
 
 ## Key ranges
 
