@@ -46,7 +46,7 @@ more to the Parquet columns, today too. Half of that is in `order_lines`, where 
 | Flags for values that are not 0, and for values that change | One mode of runs | The carry of an id takes about 10 bytes instead of a bit for each row, and the decoder has one mode less |
 | Halve the rows of all blocks if one is too large | That block is omitted, and its rows are read from the pages | One large row no longer affects its row group. The computed history can then size its slots by a sample |
 | Index pages of fixed size, with their own layout | Frames like blocks, 4 bytes for each block | One checksum function, and no padding for a row group of 769 blocks |
-| A bitmap section in large delete files | The page server builds varint gaps from any delete file, in memory | No format changes, and it also covers the small files of folds, which every read must consult. A billion deletes take 1.1 GB instead of 1.9. The price is about 25 core-seconds at each start |
+| A bitmap section in large delete files | The page server builds varint gaps from any delete file, in memory | No format changes, and it also covers the small files of folds, which every read must consult. A billion deletes take 1.1 GB instead of 1.9. The whole preload of the aged state then takes about 33 core-seconds at each start |
 | Probe the filters of rewrites first | The original's block first, if at most 4% of its file is deleted | Seven filters have 3.5% false positives (computed), and only 2% of the orders are rewritten |
 | No page cache | Blocks are cached, still compressed | Consecutive look-ups would take a GET each. The cache also shares concurrent requests |
 | Page copies are deleted | Their writer stays for cluster versions below 6 | Page servers of b3081022 need them during an upgrade, and the tests of their reader need files |
@@ -72,7 +72,7 @@ builds. These are single runs, not alternated, so the counts are reliable and th
 |---|---|
 | Blocks without a preload | 3 GETs for a file's first row, and 2 for later ones |
 | The page server's preload | 1 GET |
-| A read loads its own queued file | The first minute's GETs by reads fell from 1.08 and 1.14 to 1.04. The preload's own requests add 0.08. The aged state was not measured again: it took 3 GETs for over a minute before, when the proxy had too little CPU |
+| A read loads its own queued file | The first minute's GETs by reads fell from 1.08 and 1.12 to 1.04. The preload's own requests add 0.08. The aged state was not measured again: it took 3 GETs for over a minute before, when the proxy had too little CPU |
 | The compute node's preload | A customer's orders with lines took 33 GETs instead of 46, and 130 ms instead of 210 |
 
 Two wrong guesses:
