@@ -31,7 +31,7 @@ def count_row_locks(cluster: Cluster) -> float:
 def test_unrelated_block_commits(cluster: Cluster, statement: str) -> None:
     """A block on compute-1 is open while compute-0 locks another table.
 
-    Meanwhile another session of compute-1 updates an evicted row, whose lock request waits for the object store.
+    Meanwhile another session of compute-1 deletes an evicted row, whose lock request waits for the object store.
     """
     cluster.query(SCHEMA)
     with (
@@ -40,14 +40,14 @@ def test_unrelated_block_commits(cluster: Cluster, statement: str) -> None:
         cluster.connect_postgres(1) as refunder,
         cluster.connect_postgres(1) as shopper,
     ):
-        # This puts the row in the row cache of compute-1, so the next update takes its lock at the commit.
+        # This puts the row in the row cache of compute-1, so the deletion takes its lock at the commit.
         refunder.execute("UPDATE orders SET status = 'shipped' WHERE id = 1")
         cluster.tier(evict=True)
         cluster.set_object_store_faults(DATA_OUTAGE)
         shopper.execute("BEGIN")
         shopper.execute("INSERT INTO carts VALUES (1)")
         wait_until(lambda: count_row_locks(cluster) == 1, "the lock on the cart")
-        refund = executor.submit(run_statement, refunder, "UPDATE orders SET status = 'refunded' WHERE id = 1")
+        refund = executor.submit(run_statement, refunder, "DELETE FROM orders WHERE id = 1")
         wait_until(lambda: count_row_locks(cluster) == 2 or refund.done(), "the lock on the order")
         assert run_statement(requester, statement).sqlstate in STATEMENTS[statement]
         outcome = run_statement(shopper, "COMMIT")
