@@ -1,5 +1,7 @@
 # Joins, caches and admission in the query server
 
+[Incremental reports](incremental-reports.md) have since replaced the cache of aggregates by chunk.
+
 ## Problem
 
 Report 3's partitioned hash join was 70% of the five reports' time, and beyond memory it restarted on two threads. Every scan fetched its pages again. With 50 analysts,

@@ -107,6 +107,7 @@ ORDER_JOINS = [
 OTHER_REPORTS = [
     "SELECT kind, count(*), sum(weight) FROM events GROUP BY 1",
     "SELECT count(*) FROM lines",
+    "SELECT count(*) FROM visits",
     "SELECT category, sum(duration) FROM visits JOIN products USING (code) GROUP BY 1",
     "SELECT count(*), sum(total), min(total) FROM orders WHERE region % 50 = 49",
     "SELECT customer, sum(total - refunded) FROM orders GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 20",

@@ -19,7 +19,8 @@ from harness.engines import Row
 from harness.fail_points import DIRECTORY_VARIABLE, FailPoints
 from harness.ports import reserve_ports
 
-REPORT_COUNT = 14
+FAIL_POINT = "delta_inverts_sign"
+REPORT_COUNT = 15
 POSITIONS_PER_ROUND = 2
 REFUND = "UPDATE orders SET refunded = refunded + 1 WHERE id % 997 = 1"
 
@@ -77,11 +78,17 @@ def test_comparison_finds_an_error_in_a_delta(cluster: Cluster, fail_points: Fai
     sql = "SELECT count(*), sum(refunded) FROM orders"
     cluster.tier(evict=True)
     create_entries(cluster, sql)
-    fail_points.enable_point("delta_inverts_sign")
-    cluster.query("UPDATE orders SET refunded = refunded + 1 WHERE id = 100")
+
+    def plant_error() -> str | None:
+        """A statement that splits a step computes its delta again, without the error."""
+        fail_points.enable_point(FAIL_POINT)
+        cluster.query("UPDATE orders SET refunded = refunded + 1 WHERE id = 100")
+        return find_difference(cluster, sql)
+
     try:
-        assert find_difference(cluster, sql) is not None
+        wait_until(plant_error, "the comparison to find the error")
     finally:
+        (fail_points.directory / FAIL_POINT).unlink(missing_ok=True)
         cluster.tier(evict=True)
 
 
@@ -120,27 +127,6 @@ def test_error_on_a_replaced_row_is_not_raised(cluster: Cluster) -> None:
         cluster.query(f"""UPDATE orders SET region = {region} WHERE id = 4000;
                           UPDATE lines SET quantity = {quantity} WHERE order_id = 4000""")
         assert find_difference(cluster, sql) is None
-
-
-def test_roles_with_different_row_security_share_no_entries(cluster: Cluster) -> None:
-    cluster.query("""CREATE ROLE analyst; GRANT SELECT ON orders TO analyst;
-                     ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
-                     CREATE POLICY own_regions ON orders USING (region <> current_setting('app.region')::int)""")
-    sql = "SELECT count(*), sum(refunded) FROM orders"
-    cluster.pause_node("query-1")
-    try:
-        with cluster.connect_postgres() as connection:
-            connection.execute("SET waterline.offload_min_rows = 0")
-            old_count = get_counter(cluster, "corrected_ranges")
-            for _, (role, region) in itertools.product(range(3), [("postgres", 1), ("analyst", 1), ("analyst", 2)]):
-                cluster.query(REFUND)
-                connection.execute(f"SET ROLE {role}; SET app.region = {region}; SET waterline.enable_offload = on")
-                rows = connection.execute(sql).fetchall()
-                connection.execute("SET waterline.enable_offload = off")
-                assert rows == connection.execute(sql).fetchall()
-            assert get_counter(cluster, "corrected_ranges") > old_count
-    finally:
-        cluster.resume_node("query-1")
 
 
 def disturb_cluster(cluster: Cluster, round_index: int, directory: Path) -> None:
@@ -199,3 +185,25 @@ def test_generated_reports_equal_the_general_path(cluster: Cluster, is_full_size
             # In a long run, entries also get the time to advance.
             if round_index < 8 or round_index % 5 == 0:
                 disturb_cluster(cluster, round_index, tmp_path)
+
+
+def test_roles_with_different_row_security_share_no_entries(cluster: Cluster) -> None:
+    """Comes last, since `query-1` can lose its session while it is paused."""
+    cluster.query("""CREATE ROLE analyst; GRANT SELECT ON orders TO analyst;
+                     ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+                     CREATE POLICY own_regions ON orders USING (region <> current_setting('app.region')::int)""")
+    sql = "SELECT count(*), sum(refunded) FROM orders"
+    cluster.pause_node("query-1")
+    try:
+        with cluster.connect_postgres() as connection:
+            connection.execute("SET waterline.offload_min_rows = 0")
+            old_count = get_counter(cluster, "corrected_ranges")
+            for _, (role, region) in itertools.product(range(3), [("postgres", 1), ("analyst", 1), ("analyst", 2)]):
+                cluster.query(REFUND)
+                connection.execute(f"SET ROLE {role}; SET app.region = {region}; SET waterline.enable_offload = on")
+                rows = connection.execute(sql).fetchall()
+                connection.execute("SET waterline.enable_offload = off")
+                assert rows == connection.execute(sql).fetchall()
+            assert get_counter(cluster, "corrected_ranges") > old_count
+    finally:
+        cluster.resume_node("query-1")
