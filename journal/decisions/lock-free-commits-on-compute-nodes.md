@@ -43,7 +43,15 @@ Each figure is one run. The counts are reliable. The same work differed by up to
 
 The remaining lock requests of the standard mix are the refunds of uncached orders, and the checks of keys from a sequence that is too slow to be reserved.
 
-Transaction blocks pay for their marks. That cost has not been separated from the noise.
+To share the noise, two clusters then ran at once on those cores, three times for 10 s each, with the standard mix:
+
+| µs of CPU for each transaction, in all roles; transactions a second | Off | On |
+|---|---|---|
+| Function calls | 1,093, 1,036, 1,211; 1,568, 1,537, 1,380 | 1,082, 892, 824; 1,305, 1,454, 1,471 |
+| Transaction blocks | 3,107, 2,850, 2,599; 501, 575, 608 | 2,967, 3,027, 2,827; 515, 459, 571 |
+
+So calls took 16% less CPU, and blocks, which pay for their marks, 3% more. The rates were 6% and 8% lower with it on, but differ more than that between runs.
+Whether blocks lose at most 3% of their rate needs an idle machine.
 
 ## What went wrong
 
