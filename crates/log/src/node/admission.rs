@@ -310,9 +310,14 @@ impl Admission {
         self.is_slowed.then(|| format!("writes {effect}: {}", self.cause))
     }
 
-    pub fn decide_write(&self, MeteredWrite { class, byte_count }: MeteredWrite) -> Decision {
-        let (byte_count, is_short) = (byte_count as u64, class == WriteClass::Short);
-        let fits = byte_count <= if is_short { self.free_bytes } else { self.bulk_free_bytes };
+    /// Returns whether the disks have space for the write, whatever the rate of its class.
+    pub fn has_space(&self, MeteredWrite { class, byte_count }: MeteredWrite) -> bool {
+        byte_count as u64 <= if class == WriteClass::Short { self.free_bytes } else { self.bulk_free_bytes }
+    }
+
+    pub fn decide_write(&self, write: MeteredWrite) -> Decision {
+        let (class, byte_count, fits) = (write.class, write.byte_count as u64, self.has_space(write));
+        let is_short = class == WriteClass::Short;
         let is_held = class == WriteClass::BulkContinuation && self.delays_intents;
         let can_share = !is_short && self.pacer.has_shared_allowance(byte_count) && byte_count <= self.free_bytes / 2;
         if !is_held && (fits && self.pacer.has_own_allowance(class) || can_share) {

@@ -8,6 +8,8 @@ mod lock_history;
 mod mark_table;
 mod modes;
 mod requests;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
