@@ -66,7 +66,7 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     });
     publisher.target.manifests.bind_to_log(log.wait_for_identity(|problem| context.set_problem(problem)).await);
     let (assignment_sender, mut assignment) = watch::channel(Assignment::default());
-    tokio::spawn(sweep_key_indexes(publisher.target.clone(), assignment.clone()));
+    tokio::spawn(sweep_key_indexes(publisher.target.clone()));
     tokio::spawn(send_heartbeats(context, log.clone(), SingletonRole::Transcoder, assignment_sender));
     let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
     let handler_assignment = assignment.clone();
@@ -106,11 +106,11 @@ fn open_target(context: &NodeContext, memory_bytes: u64) -> Result<TargetStore> 
     Ok(target)
 }
 
-/// A standby sweeps too, because the indexes that it kept from its last term have the keys of rows that are later purged.
-async fn sweep_key_indexes(target: TargetStore, assignment: watch::Receiver<Assignment>) {
+/// The index of a replaced file has the keys of purged rows. A standby or an idle node loads no manifest otherwise.
+async fn sweep_key_indexes(target: TargetStore) {
     loop {
         tokio::time::sleep(SWEEP_INTERVAL).await;
-        if assignment.borrow().epoch.is_none() && target.locator.get_disk_bytes() > 0 {
+        if target.locator.get_disk_bytes() > 0 {
             drop(target.manifests.load_latest().await);
         }
         let (locator, manifest) = (target.locator.clone(), target.manifests.get_cached_latest());
