@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -45,6 +46,8 @@ struct LoadRequest {
 #[derive(Default)]
 pub struct ResidentLoader {
     requests: Mutex<Vec<LoadRequest>>,
+    /// An interrupted load whose file has a lower id is discarded.
+    min_file_id: AtomicU64,
 }
 
 impl ResidentLoader {
@@ -56,6 +59,11 @@ impl ResidentLoader {
 
     pub fn request_catalog_load(&self) -> oneshot::Receiver<()> {
         self.push_request(None, Vec::new())
+    }
+
+    /// A purge waits for the removal of every unlinked file below `end_file_id`, and a load may fail indefinitely.
+    pub fn discard_interrupted_loads(&self, end_file_id: u64) {
+        self.min_file_id.fetch_max(end_file_id, Ordering::Relaxed);
     }
 
     fn push_request(&self, shards: Option<ShardSet>, read_counts: ReadCounts) -> oneshot::Receiver<()> {
@@ -133,7 +141,7 @@ struct Residency {
     /// For each table whose load ran out of space, the bytes for each shard that it needed, and when.
     min_shard_bytes: BTreeMap<TableId, (u64, Instant)>,
     load_runtime: Handle,
-    /// Kept until a pass over the tables ends without an error.
+    /// Kept until it cannot be resumed, or a pass over the tables ends without an error.
     interrupted_load: Option<ResidentLoad>,
 }
 
@@ -150,6 +158,7 @@ impl Residency {
     async fn load_tables(&mut self, busy_tables: BTreeSet<TableId>, shards: ShardSet) -> Result<()> {
         self.min_shard_bytes.retain(|_, (_, time)| time.elapsed() < SIZE_RETRY_INTERVAL);
         self.enforce_budget();
+        self.discard_outdated_load();
         let mut oversized_names = Vec::new();
         let files = self.server.cold.get_newest_view();
         let mut declared_tables = Vec::from_iter(self.declared_tables.clone());
@@ -175,6 +184,16 @@ impl Residency {
         }
         self.interrupted_load = None;
         Ok(())
+    }
+
+    /// Its file may have deleted rows, and the failures of a smaller table may keep a pass from reaching it.
+    fn discard_outdated_load(&mut self) {
+        let Server { store, cold, resident_loader, .. } = &*self.server;
+        self.interrupted_load.take_if(|load| {
+            load.min_file_id < resident_loader.min_file_id.load(Ordering::Relaxed)
+                || !cold.get_newest_view().get_manifest().control.tables.contains_key(&load.table)
+                || !load.can_resume(store)
+        });
     }
 
     /// Copies grow with their tables. Those that are not declared are dropped first, the largest before the others.
@@ -237,7 +256,8 @@ impl Residency {
         }
         let load = self.interrupted_load.take_if(|load| load.table == table);
         let load = load.filter(|load| load.can_resume(&self.server.store));
-        let transfer_result = if load.is_none() && data_bytes > MIN_TRANSFER_BYTES {
+        let is_progressing = load.as_ref().is_some_and(|load| load.has_progressed);
+        let transfer_result = if !is_progressing && data_bytes > MIN_TRANSFER_BYTES {
             self.transfer_table(table, shards, max_bytes).await
         } else {
             None

@@ -27,6 +27,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct ResidentLoad {
     pub table: TableId,
+    /// At most the id of the writer's file.
+    pub min_file_id: u64,
+    /// Whether the last attempt wrote a row.
+    pub has_progressed: bool,
     shards: ShardSet,
     writer: LayerWriter,
     unread_keys: KeyRange,
@@ -41,9 +45,12 @@ type BufferedRows = (ChangeBatch, OwnedSemaphorePermit);
 
 impl ResidentLoad {
     pub fn start(store: &Store, table: TableId, shards: ShardSet, lsn: Lsn) -> Result<Self> {
+        let min_file_id = store.get_next_file_id();
         let writer = store.create_layer_writer()?;
         Ok(Self {
             table,
+            min_file_id,
+            has_progressed: false,
             shards,
             writer,
             unread_keys: KeyRange::ALL,
@@ -53,17 +60,18 @@ impl ResidentLoad {
         })
     }
 
-    /// Returns whether the file is intact, and the layers still have every change of the rows that were written.
+    /// Returns whether the file is intact and has rows, and the layers still have every change of those.
     pub fn can_resume(&self, store: &Store) -> bool {
         let view = store.get_view();
         let shards = self.shards.intersect(&view.get_served_shards());
-        !self.has_write_failed && view.get_min_base_lsn(self.table, &shards).is_ok_and(|lsn| lsn <= *self.lsns.start())
+        !self.has_write_failed
+            && self.unread_keys != KeyRange::ALL
+            && view.get_min_base_lsn(self.table, &shards).is_ok_and(|lsn| lsn <= *self.lsns.start())
     }
 
     /// Reads the remaining rows, one range on each thread of `runtime`. Returns false if the copy would exceed `max_bytes`.
     pub async fn read_rows(&mut self, files: &View, runtime: &Handle, max_bytes: u64) -> Result<bool> {
-        let first_lsn = if self.unread_keys == KeyRange::ALL { files.get_lsn() } else { *self.lsns.start() };
-        self.lsns = first_lsn..=files.get_lsn();
+        (self.lsns, self.has_progressed) = (*self.lsns.start()..=files.get_lsn(), false);
         let ranges = self.split_unread_keys(files).await?;
         let (table, shards, range_count) = (self.table, self.shards, ranges.len());
         let start_reader = |range| {
@@ -112,7 +120,7 @@ impl ResidentLoad {
         self.has_write_failed = true;
         rows.iter()
             .try_for_each(|Change { key, lsn, row }| self.writer.push_entry(self.table, Entry { key, lsn, row }))?;
-        self.has_write_failed = false;
+        (self.has_write_failed, self.has_progressed) = (false, true);
         self.unread_keys.start = KeyRange::for_key(last_row.key).end;
         Ok(())
     }
