@@ -24,3 +24,4 @@ If the admitted file has only a dead version, the live one stays, and reports co
 
 - The final merge of an interrupted load needs space for a second copy. With layers at the eviction threshold of 70%, a copy above 15% of the budget fails there, and starts again.
 - A declared table that fails ends the pass, so no larger declared table, busy table or catalog table is loaded until it succeeds.
+- While requests for one file get status 503, the prefetch of keys delays each new manifest on a page server by three timeouts of 6 s. Transfers to that server failed for 30 s meanwhile.

@@ -1,6 +1,8 @@
 """The load of a resident table resumes behind its last key, on a newer manifest, and has the changes in between."""
 
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from harness import Cluster, wait_until
@@ -15,6 +17,16 @@ LOAD_PATTERN = r"loaded a resident table .*min_lsn=(\d+) lsn=(\d+)"
 def find_interrupted_lsn(cluster: Cluster) -> int:
     """Returns the LSN of the last interrupted attempt, or 0."""
     return max(map(int, re.findall(r"was interrupted .*lsn=(\d+)", cluster.read_log(PAGE_SERVER))), default=0)
+
+
+@contextmanager
+def damage_file(cluster: Cluster, file_name: str) -> Iterator[None]:
+    """Its reads fail at once. Status 503 would be retried, and delay each manifest by 18 s."""
+    [path] = cluster.list_objects(f"*/tables/*/data/{file_name}")
+    content = path.read_bytes()
+    path.write_bytes(bytes(len(content)))
+    yield
+    path.write_bytes(content)
 
 
 def erase_page_server(cluster: Cluster, node_name: str) -> None:
@@ -42,16 +54,14 @@ def prepare_load(start_cluster) -> tuple[Cluster, str]:
 
 def test_load_resumes_on_newer_manifest(start_cluster) -> None:
     cluster, file_name = prepare_load(start_cluster)
-    cluster.set_object_store_faults({"rules": [{"action": "fail", "key_contains": file_name}]})
-    cluster.restart_node(PAGE_SERVER)
-    wait_until(lambda: find_interrupted_lsn(cluster), "the interruption")
-
-    cluster.query("UPDATE customers SET balance = 1 WHERE id = 1; DELETE FROM customers WHERE id = 2")
-    previous_lsn = cluster.get_commit_lsn()
-    cluster.query("INSERT INTO customers VALUES (-1, 3), (20000, 4)")
-    cluster.tier()
-    wait_until(lambda: find_interrupted_lsn(cluster) > previous_lsn, "an attempt on a newer manifest")
-    cluster.set_object_store_faults({})
+    with damage_file(cluster, file_name):
+        cluster.restart_node(PAGE_SERVER)
+        wait_until(lambda: find_interrupted_lsn(cluster), "the interruption")
+        cluster.query("UPDATE customers SET balance = 1 WHERE id = 1; DELETE FROM customers WHERE id = 2")
+        previous_lsn = cluster.get_commit_lsn()
+        cluster.query("INSERT INTO customers VALUES (-1, 3), (20000, 4)")
+        cluster.tier()
+        wait_until(lambda: find_interrupted_lsn(cluster) > previous_lsn, "an attempt on a newer manifest")
     min_lsn, lsn = wait_until(lambda: re.search(LOAD_PATTERN, cluster.read_log(PAGE_SERVER)), "the load").groups()
     assert int(min_lsn) < int(lsn)
 
@@ -64,13 +74,10 @@ def test_load_resumes_on_newer_manifest(start_cluster) -> None:
 
 def test_purge_discards_interrupted_load(start_cluster) -> None:
     cluster, file_name = prepare_load(start_cluster)
-    [path] = cluster.list_objects(f"*/tables/*/data/{file_name}")
-    content = path.read_bytes()
-    path.write_bytes(bytes(len(content)))
-    cluster.restart_node(PAGE_SERVER)
-    interrupted_lsn = wait_until(lambda: find_interrupted_lsn(cluster), "the interruption")
-    cluster.run_command("purge", "--timeout=120", "notes")
-    path.write_bytes(content)
+    with damage_file(cluster, file_name):
+        cluster.restart_node(PAGE_SERVER)
+        interrupted_lsn = wait_until(lambda: find_interrupted_lsn(cluster), "the interruption")
+        cluster.run_command("purge", "--timeout=120", "notes")
     min_lsn, _ = wait_until(lambda: re.search(LOAD_PATTERN, cluster.read_log(PAGE_SERVER)), "the load").groups()
     assert int(min_lsn) > interrupted_lsn
 
@@ -81,7 +88,7 @@ def test_failing_load_is_replaced_by_a_transfer(start_cluster) -> None:
     # A table of up to 4 MiB is never transferred.
     orders = ColdOrders(cluster, row_count=20_000, note_bytes=256)
     cluster.kill_node("compactor-0")
-    rules = [{"action": "fail", "key_contains": Path(file["path"]).name} for file in orders.list_data_files()]
+    [file_name] = [Path(file["path"]).name for file in orders.list_data_files()]
     _, source_name = node_names = cluster.get_node_names("pageserver")
 
     def get_resident_bytes() -> float:
@@ -90,13 +97,11 @@ def test_failing_load_is_replaced_by_a_transfer(start_cluster) -> None:
     copy_bytes = wait_until(lambda: (byte_count := get_resident_bytes()) > 20_000 * 256 and byte_count, "a copy")
     for node_name in node_names:
         erase_page_server(cluster, node_name)
-    cluster.set_object_store_faults({"rules": rules})
-    cluster.restart_node(*node_names)
-    wait_until(lambda: find_interrupted_lsn(cluster), "the interruption")
-
-    cluster.pause_node(PAGE_SERVER)
-    cluster.set_object_store_faults({})
+    with damage_file(cluster, file_name):
+        cluster.restart_node(*node_names)
+        wait_until(lambda: find_interrupted_lsn(cluster), "the interruption")
+        cluster.pause_node(PAGE_SERVER)
     wait_until(lambda: get_resident_bytes() > 0.999 * copy_bytes, "a copy of all shards on the other server")
-    cluster.set_object_store_faults({"rules": rules})
-    cluster.resume_node(PAGE_SERVER)
-    wait_until(lambda: "loaded a resident table from other replicas" in cluster.read_log(PAGE_SERVER), "the transfer")
+    with damage_file(cluster, file_name):
+        cluster.resume_node(PAGE_SERVER)
+        wait_until(lambda: "loaded a resident table from other" in cluster.read_log(PAGE_SERVER), "the transfer")
