@@ -297,7 +297,7 @@ impl FileReader {
 
     pub(super) async fn load_directory(&self, file: &FileInfo) -> Result<Arc<Directory>> {
         if file.name.kind == FileKind::Data {
-            self.expedite_preload(file.name.id).await?;
+            self.expedite_preload(file).await?;
         }
         if let Some(directory) = self.0.preloaded_files.get_directory(file.name.id) {
             return Ok(directory);

@@ -342,9 +342,10 @@ impl FileReader {
     }
 
     /// Preloads `file` at once if it is queued, since a read would otherwise fetch parts of the same bytes. Damage is left
-    /// to that read, which may not need the damaged part.
-    pub(super) async fn expedite_preload(&self, file: FileId) -> Result<()> {
-        let pending_file = self.get_preloaded_files().state.read().pending_files.get(&file).cloned();
+    /// to that read, which may not need the damaged part. So is a file that a read has cached, which may need no request at all.
+    pub(super) async fn expedite_preload(&self, file: &FileInfo) -> Result<()> {
+        let pending_file = self.get_preloaded_files().state.read().pending_files.get(&file.name.id).cloned();
+        let pending_file = pending_file.filter(|_| self.get_cached_directory(file).is_none());
         let Some(file) = pending_file.filter(|file| file.candidate.get_fetched_bytes() <= MAX_EXPEDITED_BYTES) else {
             return Ok(());
         };

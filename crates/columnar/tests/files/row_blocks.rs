@@ -8,11 +8,13 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use object_store::ObjectStoreExt;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waterline_columnar::{ColumnStore, LookupSections, Projection, View, WriterOptions};
 use waterline_types::{ColumnType, Direction, ErrorKind, KeyRange, Lsn, RowVersion, Value};
 
 use crate::database::{CACHE_BYTES, Database, TABLE, encode_key, encode_row};
+use crate::histories::get_seed_count;
 
 const ROW_COUNT: i64 = 60_000;
 /// Its row is too large for a block.
@@ -116,6 +118,94 @@ async fn read_during_a_preload_shares_its_requests() {
     assert_eq!(Vec::from_iter(rows.unwrap().iter().map(Option::is_some)), [true, false]);
     // The block index with the directory, the delete file, and the block.
     assert_eq!((missing_count, database.objects.take_reads().len()), (0, 3));
+}
+
+#[tokio::test]
+async fn cached_row_and_insert_check_do_not_depend_on_a_queued_preload() {
+    let (mut database, directory) = (create_database().await, tempfile::tempdir().unwrap());
+    database.commit([(encode_key(12), None)]);
+    database.fold().await;
+    let store = ColumnStore::with_disk_cache(database.objects.clone(), CACHE_BYTES, directory.path().into(), 1 << 30);
+    let view = View::new(store.unwrap().get_reader().clone(), database.manifest.clone(), Lsn::MAX);
+    let keys = [10, 11, 12].map(encode_key);
+    let read_keys = || futures::future::try_join(view.get_rows(TABLE, &keys), view.get_versions(TABLE, &keys));
+    let expected = read_keys().await.unwrap();
+    for file in database.manifest.iter_files() {
+        database.objects.delete(&file.name.to_path()).await.unwrap();
+    }
+    let (missing_count, result) =
+        futures::join!(view.get_reader().preload_tables(&database.manifest, &[TABLE]), read_keys());
+    // The small delete file is loaded from the cache.
+    assert_eq!((missing_count, result), (1, Ok(expected)));
+}
+
+/// Keys share long prefixes, extend each other with zeros, and lie on both sides of 32 bytes.
+fn generate_irregular_key(random: &mut StdRng, max_padding_length: usize) -> Bytes {
+    let mut key = Vec::new();
+    for _ in 0..random.random_range(0..4) {
+        let padding_length = *[0, 1, 8, 9, max_padding_length].choose(random).unwrap();
+        key.extend(std::iter::repeat_n(*[0, 0x7f, 0xfe].choose(random).unwrap(), padding_length));
+        key.extend((0..random.random_range(0..3)).map(|_| random.random_range(0..0xffu8)));
+    }
+    key.into()
+}
+
+async fn check_irregular_keys(view: &View, expected_rows: &BTreeMap<Bytes, RowVersion>, keys: &[Bytes]) {
+    let rows = view.get_rows(TABLE, keys).await.unwrap();
+    assert!(rows.iter().map(Option::as_ref).eq(keys.iter().map(|key| expected_rows.get(key))));
+    for (start, row_count) in keys.iter().zip([0, 1, 3, 30, 300, 3000].repeat(2)) {
+        let end = expected_rows.range(start.clone()..).nth(row_count).map_or(KeyRange::ALL.end, |row| row.0.clone());
+        let range = KeyRange { start: start.clone(), end };
+        for direction in [Direction::Forward, Direction::Backward] {
+            let mut rows = view.scan_rows(TABLE, range.clone(), direction, Projection::All).try_concat().await.unwrap();
+            if direction == Direction::Backward {
+                rows.reverse();
+            }
+            let expected = expected_rows.range(range.start.clone()..range.end.clone());
+            let expected = expected.map(|(key, version)| (key, version.lsn, &version.row));
+            assert!(rows.iter().map(|row| (&row.key, row.lsn, &row.row)).eq(expected), "{direction:?} in {range:?}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn irregular_keys_omitted_blocks_and_preloaded_deletes_equal_the_model_at_every_lsn() {
+    for seed in 0..get_seed_count(2) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let options = WriterOptions {
+            row_group_row_count: *[1500, 100_000].choose(random).unwrap(),
+            page_row_count: *[100, 4096].choose(random).unwrap(),
+            page_copy_percent: 99,
+            uses_row_blocks: true,
+            ..Default::default()
+        };
+        let (mut database, max_padding_length) =
+            (Database::new(&[ColumnType::Binary], options), [10, 300][seed as usize % 2]);
+        let keys: Vec<_> = (0..8000).map(|_| generate_irregular_key(random, max_padding_length)).collect();
+        for (index, (write_count, delete_probability)) in
+            [(8000, 0.0), (300, 0.5), (4000, 0.5), (50, 1.0)].into_iter().enumerate()
+        {
+            let generate_write = |_| {
+                let mut payload = vec![0; if random.random_bool(0.002) { 70_000 } else { random.random_range(0..600) }];
+                random.fill(&mut payload[..]);
+                let row = (!random.random_bool(delete_probability)).then(|| encode_row(&[Value::Bytes(&payload)]));
+                (keys.choose(random).unwrap().clone(), row)
+            };
+            database.commit((0..write_count).map(generate_write).collect::<BTreeMap<_, _>>());
+            if index != 1 {
+                database.fold().await;
+            }
+        }
+        let reader = database.get_cold_view().get_reader().clone();
+        assert_eq!(reader.preload_tables(&database.manifest, &[TABLE]).await, 0);
+        for lsn in (1..=database.lsn.0).map(Lsn) {
+            println!("seed {seed}, LSN {lsn}");
+            let view =
+                View::new(reader.clone(), database.store.view_at(lsn).await.unwrap().get_manifest().clone(), lsn);
+            let probes: Vec<_> = keys.choose_multiple(random, 1000).cloned().collect();
+            check_irregular_keys(&view, &database.get_expected_rows(lsn), &probes).await;
+        }
+    }
 }
 
 #[tokio::test]
