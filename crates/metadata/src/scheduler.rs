@@ -12,7 +12,7 @@ use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::{ClaimCompaction, CompactionBatch, CompactionJob, MAX_UNPACKED_COUNT};
 use waterline_types::{Lsn, Result, error};
 
-use crate::planner::PlannedJob;
+use crate::planner::{JobPriority, PlannedJob};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,7 +56,7 @@ struct RunningJob {
 pub struct Scheduler {
     fold: Option<RunningFold>,
     jobs: BTreeMap<FileId, RunningJob>,
-    /// Jobs with disjoint inputs: purges last, and otherwise cheapest last.
+    /// Jobs with disjoint inputs: by priority, and then cheapest last.
     plan: Vec<PlannedJob>,
     plan_manifest_number: u64,
     /// `None` before the first plan.
@@ -132,7 +132,7 @@ impl Scheduler {
 
     pub fn finish_plan(&mut self, mut jobs: Vec<PlannedJob>) {
         // Small jobs stay in the order of their tables, which is that of their inputs in packs.
-        jobs.sort_by_key(|job| (job.is_purge, std::cmp::Reverse(job.input_bytes.max(MAX_BATCHED_JOB_BYTES))));
+        jobs.sort_by_key(|job| (job.priority, std::cmp::Reverse(job.input_bytes.max(MAX_BATCHED_JOB_BYTES))));
         self.plan = jobs;
         self.is_planning = false;
     }
@@ -148,17 +148,17 @@ impl Scheduler {
             u64::MAX => (!self.plan.is_empty()).then_some(0),
             limit => {
                 let find_job =
-                    |is_purge| self.plan.iter().rposition(|job| job.input_bytes <= limit && job.is_purge == is_purge);
-                find_job(false).or_else(|| find_job(true))
+                    |priority| self.plan.iter().rposition(|job| job.input_bytes <= limit && job.priority == priority);
+                [JobPriority::Merge, JobPriority::Purge, JobPriority::Conversion].into_iter().find_map(find_job)
             }
         };
         let first = self.plan.remove(index?);
         let is_small =
-            |planned: &PlannedJob| planned.input_bytes <= MAX_BATCHED_JOB_BYTES && planned.is_purge == first.is_purge;
+            |planned: &PlannedJob| planned.input_bytes <= MAX_BATCHED_JOB_BYTES && planned.priority == first.priority;
         let other_count = if is_small(&first) { MAX_BATCH_JOB_COUNT - 1 } else { 0 };
         let others: Vec<_> = self.plan.extract_if(.., |planned| is_small(planned)).take(other_count).collect();
         // A purge also takes files out of old packs.
-        let is_packed = !first.is_purge && others.len() >= MAX_UNPACKED_COUNT;
+        let is_packed = first.priority == JobPriority::Merge && others.len() >= MAX_UNPACKED_COUNT;
         let set_manifest = |planned: PlannedJob| CompactionJob { manifest_number: manifest.number, ..planned.job };
         let jobs: Vec<_> = [first].into_iter().chain(others).map(set_manifest).collect();
         let running_job = RunningJob {

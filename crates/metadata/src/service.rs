@@ -19,7 +19,7 @@ use waterline_types::{Commit, Epoch, Error, ErrorKind, Lsn, Record, Result, Sess
 
 use crate::expiry_clock::ExpiryClock;
 use crate::maintenance;
-use crate::planner::Policy;
+use crate::planner::{JobPriority, Policy, iter_unconverted_files};
 use crate::scheduler::Scheduler;
 use crate::timeline_check::check_folded_records;
 use crate::writer::{ManifestWriter, RETRY_INTERVAL, get_unix_ms};
@@ -308,9 +308,14 @@ impl ActiveService {
         if self.is_compaction_awaited() {
             policy.page_copy_delay = policy.page_copy_delay.and(Some(Duration::ZERO));
         }
-        let jobs = tokio::task::spawn_blocking(move || policy.plan_jobs(&manifest, &reserved, get_unix_ms())).await;
-        let jobs = jobs.unwrap_or_default();
-        metrics::gauge!("waterline_purge_pending_files").set(jobs.iter().filter(|job| job.is_purge).count() as f64);
+        let plan_jobs = move || {
+            let page_copy_bytes: u64 = iter_unconverted_files(&manifest).map(|file| file.info.size_bytes).sum();
+            metrics::gauge!("waterline_unconverted_file_bytes").set(page_copy_bytes as f64);
+            policy.plan_jobs(&manifest, &reserved, get_unix_ms())
+        };
+        let jobs = tokio::task::spawn_blocking(plan_jobs).await.unwrap_or_default();
+        let purge_count = jobs.iter().filter(|job| job.priority == JobPriority::Purge).count();
+        metrics::gauge!("waterline_purge_pending_files").set(purge_count as f64);
         self.scheduler.lock().finish_plan(jobs);
     }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::ClaimCompaction;
-use waterline_columnar::{DataFile, DeleteFile, FileId, FileInfo, FileKind, FileName, TableFiles};
+use waterline_columnar::{DataFile, DeleteFile, FileId, FileInfo, FileKind, FileName, LookupSections, TableFiles};
 use waterline_metadata::planner::Policy;
 use waterline_metadata::scheduler::Scheduler;
-use waterline_types::{ErrorKind, Lsn, TableId};
+use waterline_types::{ClusterVersion, ErrorKind, Lsn, TableId};
 
 const FOLD: FileId = FileId(1000);
 const JOBS: [FileId; 3] = [FileId(2001), FileId(2002), FileId(2003)];
@@ -32,7 +32,7 @@ fn build_file(table: TableId, id: FileId, size_bytes: u64) -> Arc<DataFile> {
         has_exceptional_values,
         level,
         is_rewrite,
-        lookup_sections: waterline_columnar::LookupSections::RowBlocks { size_bytes: 0, index_bytes: 0 },
+        lookup_sections: LookupSections::RowBlocks { size_bytes: 0, index_bytes: 0 },
         iceberg_columns: Some([].into()),
     })
 }
@@ -150,6 +150,54 @@ fn purge_delay_grows_with_the_database_up_to_28_days() {
         files.insert_delete_file(Arc::new(DeleteFile { info, targets: vec![(FileId(1), 1)], root_digest }));
         assert_eq!([expected_delay_ms - 1, expected_delay_ms].map(|now| count_jobs(&files, now)), [0, 1]);
     }
+}
+
+const CONVERSION_TABLE: TableId = TableId(20_001);
+const CONVERSION_UNIX_MS: u64 = 3_600_000;
+
+/// Returns 200 disjoint files of 1 GiB with page copies, and `other_file`.
+fn build_unconverted_manifest(version: ClusterVersion, other_file: DataFile) -> Manifest {
+    let mut files = TableFiles::default();
+    for index in 1..=200 {
+        let mut file = Arc::unwrap_or_clone(build_file(CONVERSION_TABLE, FileId(index.into()), 1 << 30));
+        (file.min_key, file.max_key) = (vec![index].into(), vec![index].into());
+        file.lookup_sections = LookupSections::PageCopies { size_bytes: 1 };
+        files.insert_data_file(Arc::new(file));
+    }
+    files.insert_data_file(Arc::new(other_file));
+    let mut manifest =
+        Manifest { tables: [(CONVERSION_TABLE, Arc::new(files))].into_iter().collect(), ..build_manifest() };
+    Arc::make_mut(&mut manifest.control).version = version;
+    manifest
+}
+
+#[test]
+fn conversion_to_row_blocks_writes_60_gib_in_ten_minutes() {
+    let output_id = FileId(u128::from(CONVERSION_UNIX_MS * 1000) << 64);
+    let count_jobs = |version, output_age_ms| {
+        let output = Arc::unwrap_or_clone(build_file(CONVERSION_TABLE, output_id, 50 << 30));
+        let manifest = build_unconverted_manifest(version, output);
+        create_policy().plan_jobs(&manifest, &BTreeSet::new(), CONVERSION_UNIX_MS + output_age_ms).len()
+    };
+    assert_eq!([0, 599_999, 600_000].map(|age_ms| count_jobs(ClusterVersion::V6, age_ms)), [10, 10, 60]);
+    assert_eq!(count_jobs(ClusterVersion(5), 600_000), 0);
+}
+
+#[test]
+fn requested_purge_precedes_the_conversion_of_larger_files() {
+    let purged_id = FileId(1000);
+    // A file of format version 1 may have obsolete data.
+    let purged_file =
+        DataFile { iceberg_columns: None, ..Arc::unwrap_or_clone(build_file(CONVERSION_TABLE, purged_id, 100 << 20)) };
+    let mut manifest = build_unconverted_manifest(ClusterVersion::V6, purged_file);
+    Arc::make_mut(&mut manifest.control).purge_requests.insert(Lsn(5), [CONVERSION_TABLE].into());
+    let mut scheduler = Scheduler::default();
+    scheduler.finish_plan(create_policy().plan_jobs(&manifest, &BTreeSet::new(), CONVERSION_UNIX_MS));
+    let inputs = [JOBS[0], JOBS[1]].map(|job_id| {
+        let claim = ClaimCompaction { job_id, max_input_bytes: u64::MAX };
+        scheduler.claim_job(claim, &manifest, START).unwrap().jobs.remove(0).inputs
+    });
+    assert_eq!(inputs, [[purged_id], [FileId(1)]]);
 }
 
 #[test]

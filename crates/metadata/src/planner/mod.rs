@@ -1,5 +1,6 @@
 //! The compaction policy: a pure function from a manifest to jobs with disjoint inputs.
 
+mod conversion;
 mod data;
 mod deletes;
 mod purge;
@@ -14,6 +15,7 @@ use waterline_protocol::config::Settings;
 use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{ClusterVersion, TableId};
 
+pub(crate) use self::conversion::iter_unconverted_files;
 pub(crate) use self::purge::is_purge_finished;
 
 /// Small files of one size tier are merged once there are this many. It is also the ratio between tiers.
@@ -37,18 +39,24 @@ pub struct Policy {
     pub granted_tables: BTreeSet<TableId>,
 }
 
+/// A job runs only if none of an earlier variant suits the worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobPriority {
+    Merge,
+    Purge,
+    Conversion,
+}
+
 #[derive(Clone, Debug)]
 pub struct PlannedJob {
     pub job: CompactionJob,
     pub input_bytes: u64,
-    /// A purge runs only if no other job suits the worker.
-    pub is_purge: bool,
+    pub priority: JobPriority,
 }
 
 /// The jobs chosen so far, and the files that they and the running jobs reserve.
 struct Plan {
     manifest_number: u64,
-    cluster_version: ClusterVersion,
     reserved: BTreeSet<FileId>,
     jobs: Vec<PlannedJob>,
 }
@@ -66,7 +74,7 @@ impl Plan {
         self.jobs.push(PlannedJob {
             job,
             input_bytes: inputs.iter().map(|file| file.size_bytes).sum(),
-            is_purge: false,
+            priority: JobPriority::Merge,
         });
     }
 }
@@ -91,12 +99,7 @@ impl Policy {
 
     /// Returns every job that is worth running and uses no file in `reserved`.
     pub fn plan_jobs(&self, manifest: &Manifest, reserved: &BTreeSet<FileId>, now_unix_ms: u64) -> Vec<PlannedJob> {
-        let mut plan = Plan {
-            manifest_number: manifest.number,
-            cluster_version: manifest.control.version,
-            reserved: reserved.clone(),
-            jobs: Vec::new(),
-        };
+        let mut plan = Plan { manifest_number: manifest.number, reserved: reserved.clone(), jobs: Vec::new() };
         let purge_delay = purge::compute_purge_delay(self, manifest);
         let request_lsns = purge::list_request_lsns(manifest);
         for (id, files) in &manifest.tables {
@@ -114,6 +117,9 @@ impl Policy {
             // System tables are small, and their planner statistics are replaced only after a delay of their own.
             let delay = if *id < TableId::FIRST_USER { purge_delay.min(self.min_purge_delay) } else { purge_delay };
             purge::plan_purges(&mut plan, self, table, files, delay, request_lsn, now_unix_ms);
+        }
+        if manifest.control.version >= ClusterVersion::V6 && self.page_copy_delay.is_some() {
+            conversion::plan_conversions(&mut plan, manifest, now_unix_ms);
         }
         plan.jobs
     }

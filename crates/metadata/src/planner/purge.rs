@@ -9,9 +9,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::CompactionKind;
 use waterline_columnar::{DataFile, FileInfo, LookupSections, MAX_WHOLE_FILE_BYTES, TableFiles};
-use waterline_types::{ClusterVersion, Lsn, TableDescriptor, TableId};
+use waterline_types::{Lsn, TableDescriptor, TableId};
 
-use super::{Plan, Policy};
+use super::{JobPriority, Plan, Policy};
 use crate::catalog::defects::{Defect, DefectFinder, has_column_values, list_dropped_positions};
 
 /// The rate at which purges rewrite a database whose delay is within the policy's bounds.
@@ -87,12 +87,8 @@ pub(super) fn plan_purges(
     };
     for file in files.get_data_files().values() {
         let age = now.duration_since(file.get_id().get_creation_time()).unwrap_or_default();
-        let lacks_page_copies = file.info.size_bytes > MAX_WHOLE_FILE_BYTES
-            && match file.lookup_sections {
-                LookupSections::None => true,
-                LookupSections::PageCopies { .. } => plan.cluster_version >= ClusterVersion::V6,
-                LookupSections::RowBlocks { .. } => false,
-            };
+        let lacks_page_copies =
+            file.info.size_bytes > MAX_WHOLE_FILE_BYTES && file.lookup_sections == LookupSections::None;
         let is_due = is_in_old_pack(&file.info)
             || lacks_page_copies && policy.page_copy_delay.is_some_and(|delay| age >= delay)
             || age >= purge_delay && rules.has_obsolete_data(file, Lsn::MAX)
@@ -112,5 +108,5 @@ pub(super) fn plan_purges(
             plan.add_job(CompactionKind::MergeDeletes, vec![&file.info]);
         }
     }
-    plan.jobs[first_job_index..].iter_mut().for_each(|job| job.is_purge = true);
+    plan.jobs[first_job_index..].iter_mut().for_each(|job| job.priority = JobPriority::Purge);
 }
