@@ -10,6 +10,7 @@ import duckdb
 import pytest
 
 from harness import Cluster, CommandError, engines, reserve_ports, wait_until
+from harness.fail_points import FailPoints
 from harness.restore import destroy_nodes
 from harness.undo import SMALL_TOPOLOGY, check_engines, read_clock, run_load
 
@@ -54,7 +55,8 @@ def replace_and_collect(cluster: Cluster, root: Cluster, prefix: str = "waterlin
 
 
 def test_branch_at_a_time_is_private_and_copies_one_fold(start_cluster) -> None:
-    parent: Cluster = start_cluster({"settings.fold_interval_ms": 30_000}, **SMALL_TOPOLOGY)
+    # A compaction would replace the listed files before the branch inherits them.
+    parent: Cluster = start_cluster({"settings.fold_interval_ms": 30_000}, compactors=0, **SMALL_TOPOLOGY)
     parent.query(SCHEMA)
     parent.tier()
     parent.query("DELETE FROM orders WHERE id <= 10")
@@ -141,3 +143,50 @@ def test_branches_outlive_collection_and_the_log_of_their_parent(start_cluster) 
     wait_until(lambda: not inherited_names & list_stored_files(parent), "the collection of the inherited files")
     with pytest.raises(CommandError, match="no branch is named"):
         parent.run_command("branch delete", "staging")
+
+
+@contextmanager
+def pause_command(
+    fail_points: FailPoints, parent: Cluster, point: str, *arguments: str
+) -> Iterator[subprocess.Popen[str]]:
+    """Runs `waterline branch` up to the fail point `point`, and kills it on exit."""
+    fail_points.enable_point(point)
+    target = ("--dir", parent.directory) if parent.is_local else ("--config", parent.config_path)
+    command = [parent.binary, "branch", *arguments, *target]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            fail_points.wait_for_pause(point)
+            yield process
+        finally:
+            process.kill()
+
+
+def test_interrupted_branch_commands_continue(fail_points: FailPoints, start_cluster) -> None:
+    parent: Cluster = start_cluster(**SMALL_TOPOLOGY)
+    deployed_parent = Cluster(parent.directory, parent.config_path)
+    parent.query("CREATE TABLE orders AS SELECT 5 AS amount")
+    for step in ("pin", "record", "manifest", "directory"):
+        # No node starts. A search for free ports would bind those of other tests.
+        arguments = ("create", "staging", "--base-port=1024")
+        with pause_command(fail_points, parent, f"branch_create_after_{step}", *arguments):
+            assert parent.run_command("branch list").endswith(" creating\n")
+        parent.query("INSERT INTO orders VALUES (1)")
+    with create_branch(parent, "staging") as branch:
+        with pytest.raises(CommandError, match="may be running"):
+            deployed_parent.run_command("branch delete", "staging")
+        assert branch.query(TOTALS) == [(1, 5)]
+        for step in ("record", "objects", "pin"):
+            with (
+                pause_command(fail_points, parent, f"branch_delete_after_{step}", "delete", "staging"),
+                pytest.raises(CommandError, match=r"deletion of branch .* was interrupted"),
+            ):
+                deployed_parent.run_command("branch create", "staging")
+        parent.run_command("branch delete", "staging")
+    # A branch whose pin was released during its creation would lose its files to the parent's collector.
+    point = "branch_create_after_manifest"
+    fail_points.resume_thread(point)
+    with pause_command(fail_points, deployed_parent, point, "create", "staging") as process:
+        deployed_parent.run_command("branch delete", "staging")
+        fail_points.resume_thread(point)
+        assert "another command has deleted" in process.communicate()[1]
+    assert parent.run_command("branch list") == "" and parent.list_objects("branches/**/*") == []

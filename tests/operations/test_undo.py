@@ -8,9 +8,10 @@ from collections.abc import Iterator
 import psycopg
 import pytest
 
-from harness import Cluster, CommandError
+from harness import Cluster, CommandError, wait_until
 from harness.offload import fetch_offloaded
 from harness.undo import SMALL_TOPOLOGY, check_engines, read_clock, run_load
+from upgrade.releases import CURRENT_RELEASE, SIMULATION_VARIABLE
 
 GRANT = '{ database = "postgres", schema = "public", table = "granted" }'
 ANALYST = f'{{ name = "analyst", token = "{"t" * 32}", grants = [{GRANT}] }}'
@@ -99,6 +100,9 @@ def test_invalid_read_time_is_refused(cluster: Cluster) -> None:
                 connection.execute(statement)
             assert failure.value.sqlstate == sqlstate, statement
             assert connection.execute("SHOW waterline.read_time").fetchall() == [("",)]
+    # A pooled backend would keep the time of its first session.
+    with pytest.raises(psycopg.OperationalError, match="invalid value for parameter"):
+        cluster.connect_postgres(options="-c waterline.read_time=Now").execute("SELECT")
 
 
 def test_dropped_table_is_restored_with_its_definition(cluster: Cluster) -> None:
@@ -122,7 +126,7 @@ def test_dropped_table_is_restored_with_its_definition(cluster: Cluster) -> None
         # It keeps the command from committing before it is killed.
         blocker.execute("BEGIN; CREATE TABLE coupons ()")
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, env=environment) as process:
-            assert process.stderr and "reading" in process.stderr.readline()
+            assert process.stderr and any("reading" in line for line in process.stderr)
             process.kill()
         blocker.execute("ROLLBACK")
     cluster.run_command(*command[1:2], *command[4:])
@@ -163,6 +167,23 @@ def test_deleted_rows_are_restored_under_another_name(cluster: Cluster) -> None:
     assert cluster.run_psql("-c", "SET ROLE pg_read_all_data", "-c", count) == "0\n"
 
 
+def test_restored_partition_keeps_its_owner_and_sequence_options(cluster: Cluster) -> None:
+    cluster.query(
+        """CREATE ROLE seller; CREATE TABLE sales (id int GENERATED ALWAYS AS IDENTITY, "n'" int) PARTITION BY LIST (id);
+        CREATE TABLE sales_0 PARTITION OF sales DEFAULT; INSERT INTO sales DEFAULT VALUES;
+        ALTER TABLE sales_0 OWNER TO seller; CREATE SEQUENCE numbers INCREMENT -50; ALTER SEQUENCE numbers OWNER TO seller;
+        ALTER SEQUENCE numbers OWNED BY sales_0."n'"; ALTER TABLE sales_0 ALTER "n'" SET DEFAULT nextval('numbers');
+        INSERT INTO sales_0 DEFAULT VALUES"""
+    )
+    time = read_clock(cluster)
+    cluster.query("ALTER ROLE seller RENAME TO former_seller; CREATE ROLE seller")
+    cluster.run_command("restore-table", "sales_0", "--at-time", time, "--as", "old_sales")
+    assert cluster.query("TABLE old_sales ORDER BY id") == [(1, None), (2, -1)]
+    assert cluster.query("SELECT tableowner::text FROM pg_tables WHERE tablename = 'old_sales'") == [("former_seller",)]
+    [(first,), (second,)] = cluster.query("""INSERT INTO old_sales (id) VALUES (3), (4) RETURNING "n'" """)
+    assert first < -1 and second == first - 50
+
+
 def test_purge_ends_the_history_on_request(start_cluster) -> None:
     cluster: Cluster = start_cluster({"settings.fold_interval_ms": 500}, **SMALL_TOPOLOGY)
     cluster.query("CREATE TABLE people AS SELECT 'zz-secret ' || n AS name FROM generate_series(1, 2) AS n")
@@ -173,11 +194,40 @@ def test_purge_ends_the_history_on_request(start_cluster) -> None:
     assert "86400 s" in cluster.run_command("purge", "people")
     read_past = ("-c", f"SET waterline.read_time = '{time}'", "-c", "SELECT count(*) FROM people")
     assert cluster.run_psql(*read_past) == "2\n"
-    cluster.run_command("purge", "people", "--end-history")
+    cluster.run_command("purge", "people", "--end-history-of-all-tables")
     assert cluster.list_objects(old_path) == []
     with pytest.raises(CommandError, match="snapshot too old"):
         cluster.run_psql(*read_past)
     check_engines(cluster, "SELECT name FROM people", [("zz-secret 2",)])
+
+
+def test_end_of_history_erases_a_former_primary_key(start_cluster) -> None:
+    cluster: Cluster = start_cluster({"settings.retention_seconds": 4}, **SMALL_TOPOLOGY)
+    key = b"zqxjkvbwpy"
+    cluster.query(f"CREATE TABLE people (name text PRIMARY KEY); INSERT INTO people VALUES ('{key.decode()}')")
+    cluster.query("UPDATE people SET name = 'anonymous'")
+    cluster.run_command("purge", "people", "--end-history-of-all-tables")
+    cluster.stop()
+    paths = [*cluster.list_objects("tables/**/*.parquet"), *cluster.directory.glob("pageserver-0/layers/*")]
+    assert paths and [path for path in paths if key in path.read_bytes()] == []
+
+
+def test_times_need_the_finalized_upgrade(start_cluster) -> None:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv(SIMULATION_VARIABLE, CURRENT_RELEASE)
+        cluster: Cluster = start_cluster(**SMALL_TOPOLOGY)
+    cluster.stop()
+    cluster.start()
+    cluster.query("CREATE TABLE people AS SELECT 1 AS id")
+    cluster.tier()
+    read_now = ("-c", "SET waterline.read_time = 'now'", "-c", "TABLE people")
+    with pytest.raises(CommandError, match="requires cluster version 6"):
+        cluster.run_psql(*read_now)
+    for command, *arguments in [("branch create", "staging"), ("purge", "people", "--end-history-of-all-tables")]:
+        with pytest.raises(CommandError, match="requires cluster version 6"):
+            cluster.run_command(command, *arguments)
+    wait_until(lambda: cluster.run_command("upgrade finalize"), "the upgrade", 120, (CommandError,))
+    assert cluster.run_psql(*read_now) == "1\n"
 
 
 def list_files(cluster: Cluster) -> list[str]:

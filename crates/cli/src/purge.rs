@@ -14,9 +14,9 @@ use waterline_protocol::page::{PageRequest, PurgeLayers};
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use waterline_types::key::is_generated_key;
-use waterline_types::{ClusterVersion, ControlState, ErrorKind, KeyRange, Record, TableDescriptor, TableId};
+use waterline_types::{ClusterVersion, ControlState, ErrorKind, KeyRange, Lsn, Record, TableDescriptor, TableId};
 
-use crate::purge_history::{end_history, print_holders};
+use crate::purge_history::{end_history, has_moved_keys, print_holders};
 use crate::target::Target;
 use crate::tier::{call_page_servers, request_fold, wait_for_catalog};
 
@@ -30,10 +30,10 @@ pub struct PurgeArguments {
     target: Target,
     /// NAME, SCHEMA.NAME or DATABASE.SCHEMA.NAME. Includes the table's partitions, inheritance children and indexes
     table: String,
-    /// Also delete the replaced files now. That ends the history of all tables, which share manifests and packs
-    #[arg(long)]
+    /// Also delete the replaced files now. Afterwards no table of any database can be read or restored at an earlier time
+    #[arg(long = "end-history-of-all-tables")]
     end_history: bool,
-    /// The purge continues after the timeout
+    /// The purge continues after the timeout, but the history then does not end
     #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
     timeout: u64,
 }
@@ -153,7 +153,7 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let log = LogClient::new(&config, &transport);
     let control = log.call_leader(&GetControlState).await?;
     if arguments.end_history {
-        control.version.require_version(ClusterVersion::V6.0, "--end-history")?;
+        control.version.require_version(ClusterVersion::V6.0, "--end-history-of-all-tables")?;
     }
     let (start_time, timeout) = (Instant::now(), Duration::from_secs(arguments.timeout));
     // A failure of the next two steps is reported after the request, so that all other deleted data is purged.
@@ -173,7 +173,7 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let message = "only a running compute node can list the table's inheritance children; run the purge again";
     first_listing_result.and(listing_result).context(message)?;
     key_result.context("the rows' keys may still hold the values of a dropped primary key; run the purge again")?;
-    let run_purge = async {
+    let run_purge = async |lsn: Lsn| {
         request_fold(&config, &transport, lsn).await?;
         let layer_purge_lsn = loop {
             match log.call_leader(&GetControlState).await {
@@ -194,21 +194,37 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
                 node.name
             );
         }
-        if arguments.end_history {
-            end_history(&config, &transport, watermark).await?;
-        }
-        Ok(())
+        Ok(watermark)
     };
-    tokio::time::timeout(timeout.saturating_sub(start_time.elapsed()), run_purge)
+    let run_passes = async {
+        let mut watermark = run_purge(lsn).await?;
+        if !arguments.end_history {
+            return Ok(());
+        }
+        loop {
+            // Such keys expire only with the history, and a further pass then deletes their files and layers.
+            let has_moved_keys = has_moved_keys(&config, watermark, lsn).await?;
+            end_history(&config, &transport, watermark).await?;
+            if !has_moved_keys {
+                return anyhow::Ok(());
+            }
+            eprintln!("repeating the purge for the keys of rows whose primary key has changed");
+            watermark = run_purge(log.submit(Record::RequestPurge(tables.clone())).await?.lsn).await?;
+        }
+    };
+    tokio::time::timeout(timeout.saturating_sub(start_time.elapsed()), run_passes)
         .await
         .map_err(|_| anyhow!("the purge is still running after {timeout:?}"))??;
     println!("purged_lsn {lsn}");
     if arguments.end_history {
-        println!("The replaced files are deleted, and no earlier position is readable without a pin.");
+        println!(
+            "The history of all tables has ended. The replaced files are deleted, unless a holder is listed below. \
+             The log's files and the planner's statistics may hold erased values for longer."
+        );
     } else {
         println!(
             "The replaced files are deleted after the retention period of {} s, unless a pin or a scan keeps them. Until \
-             then earlier positions show the erased rows; --end-history deletes them now.",
+             then earlier positions show the erased rows; --end-history-of-all-tables deletes them now.",
             config.settings.retention_seconds
         );
     }

@@ -13,6 +13,7 @@ use waterline_protocol::singleton::SingletonClient;
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, LogClient, Role};
 use waterline_types::record::LeaseHolder;
+use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{ControlState, ErrorKind, Lsn, TableId};
 
 use crate::branch::list_stored_branches;
@@ -44,6 +45,15 @@ async fn wait_for_pack_rewrites(
     }
 }
 
+/// Returns whether the first manifest at `watermark` records a change of a primary key up to `max_lsn`.
+pub async fn has_moved_keys(config: &ClusterConfig, watermark: Lsn, max_lsn: Lsn) -> Result<bool> {
+    let reader = ManifestReader::new(open_object_store(&config.object_store)?);
+    reader.load_latest().await?;
+    let manifest = reader.load_first_for_lsn(watermark).await?;
+    let mut files = manifest.tables.get(&MOVED_ROWS).into_iter().flat_map(|files| files.get_data_files().values());
+    Ok(files.any(|file| file.info.min_lsn <= max_lsn))
+}
+
 /// Returns once no position below `lsn` is readable without a pin, and the files that only those needed are deleted.
 pub async fn end_history(config: &ClusterConfig, transport: &Transport, lsn: Lsn) -> Result<()> {
     let max_file_id = FileId::generate();
@@ -54,7 +64,10 @@ pub async fn end_history(config: &ClusterConfig, transport: &Transport, lsn: Lsn
         let obstacle = match metadata.call_active(&request).await {
             Ok(None) => return Ok(()),
             Ok(Some(obstacle)) => obstacle,
-            Err(error) if error.kind == ErrorKind::Unavailable => error.to_string(),
+            // A compaction may replace a file of moved rows as it expires.
+            Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::SerializationFailure) => {
+                error.to_string()
+            }
             Err(error) => return Err(error.into()),
         };
         if obstacle != reported_obstacle {
@@ -77,7 +90,7 @@ async fn list_branch_paths(store_config: ObjectStoreConfig, path: String) -> Res
     Ok(paths)
 }
 
-/// Prints each pin and branch from before `purge_lsn` that has one of `tables`, or an earlier table called `table_name`.
+/// Prints each pin, branch and index build from before `purge_lsn` that has one of `tables`, or an earlier table called `table_name`.
 pub async fn print_holders(
     config: &ClusterConfig,
     control: &ControlState,
@@ -90,7 +103,15 @@ pub async fn print_holders(
     }
     let reader = ManifestReader::new(store);
     for (holder, lease) in control.leases.iter().filter(|(_, lease)| lease.lsn < purge_lsn) {
-        let LeaseHolder::Pin(pin_name) = holder else { continue };
+        let message = match holder {
+            LeaseHolder::Pin(name) => format!("Pin {name} may hold erased rows until it is released."),
+            LeaseHolder::Job(job) => {
+                let ids = control.bulk.jobs.get(job).into_iter().flat_map(|job| &job.definition.tables);
+                let names: Vec<_> = ids.filter_map(|id| Some(&*control.tables.get(id)?.name)).collect();
+                format!("The index build on {names:?} may hold erased rows until it ends or its index is dropped.")
+            }
+            LeaseHolder::Session(_) | LeaseHolder::PinReader(..) | LeaseHolder::Catalog(_) => continue,
+        };
         // A damaged manifest may have the table. The pin also keeps the rest of its fold, and its packs.
         let has_table = reader.load_for_lsn(lease.lsn).await.map_or(true, |manifest| {
             let old_tables = manifest.get_descriptors_at(manifest.min_readable_lsn);
@@ -99,7 +120,7 @@ pub async fn print_holders(
         });
         match holder.get_branch_name() {
             _ if !has_table => {}
-            None => println!("Pin {pin_name} may hold erased rows until it is released."),
+            None => println!("{message}"),
             Some(name) => {
                 for path in list_branch_paths(build_branch_config(&config.object_store, name), name.to_owned()).await? {
                     println!("Branch {path} may hold erased rows until it is deleted.");

@@ -16,6 +16,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::schema::IndexCoverage;
 use waterline_types::{Lsn, Result, TableDescriptor, TableId};
 
+use crate::planner::get_min_purge_delay;
 use crate::service::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -97,7 +98,7 @@ impl IndexMonitor {
 /// The drop fails each open transaction that has written to the index, so it waits for half of the shortest purge delay.
 pub async fn drop_abandoned_indexes(node: Arc<Node>) {
     let settings = &node.context.config.settings;
-    let delay = Duration::from_secs(settings.retention_seconds.min(settings.max_purge_delay_seconds)) / 2;
+    let delay = get_min_purge_delay(settings).min(Duration::from_secs(settings.max_purge_delay_seconds)) / 2;
     let mut monitor = IndexMonitor::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;

@@ -115,7 +115,10 @@ pub async fn collect_garbage(service: Arc<ActiveService>) {
     let collector = Collector::new(service.node.store.clone(), service.node.reader.clone());
     loop {
         tokio::time::sleep((retention / COLLECTIONS_PER_RETENTION).clamp(min_interval, max_interval)).await;
+        // The collections of `end_history` would delete the manifests that this one reads.
+        let exclusion_guard = service.finished_history_request.lock().await;
         let failure = run_collection(&service, &collector, retention, &mut finished_state).await.err();
+        drop(exclusion_guard);
         if let Some(error) = &failure {
             tracing::warn!(%error, "garbage collection failed and will be repeated");
         }
@@ -139,6 +142,20 @@ async fn advance_catalog_leases(node: &Node, control: &ControlState, lsn: Lsn) -
     Ok(())
 }
 
+/// Returns whether a session reads a position below `lsn` that no pin keeps. The retention floor passes the lease of an
+/// old snapshot, but the collector keeps its files.
+fn has_unpinned_reader(control: &ControlState, lsn: Lsn) -> bool {
+    let is_pinned = |lsn: Lsn| {
+        let mut leases = control.leases.iter().filter(|(_, lease)| lease.lsn == lsn);
+        leases.any(|(holder, _)| matches!(holder, LeaseHolder::Pin(_)) && holder.get_branch_name().is_none())
+    };
+    control.leases.iter().filter(|(_, lease)| lease.lsn < lsn).any(|(holder, lease)| match holder {
+        LeaseHolder::Session(_) => true,
+        LeaseHolder::PinReader(..) => !is_pinned(lease.lsn),
+        LeaseHolder::Catalog(_) | LeaseHolder::Pin(_) | LeaseHolder::Job(_) => false,
+    })
+}
+
 /// Serves [`EndHistory`].
 pub async fn end_history(service: &ActiveService, request: EndHistory) -> Result<Option<String>> {
     let node = &service.node;
@@ -150,6 +167,9 @@ pub async fn end_history(service: &ActiveService, request: EndHistory) -> Result
         return Ok(None);
     }
     let control = node.log.call_leader(&GetControlState).await?;
+    if has_unpinned_reader(&control, request.lsn) {
+        return Ok(Some("a transaction or a scan reads an earlier position; `waterline status` names its node".into()));
+    }
     advance_catalog_leases(node, &control, request.lsn).await?;
     let retention = Duration::from_secs(node.context.config.settings.retention_seconds).min(ERASURE_RETENTION);
     let mut collector = Collector::new(node.store.clone(), node.reader.clone());
@@ -167,11 +187,7 @@ pub async fn end_history(service: &ActiveService, request: EndHistory) -> Result
         // It raises `min_new_file_id` also in an idle database.
         service.publish_edit(Edit::Fence).await?;
     }
-    let obstacle = match control.get_min_leased_lsn(node.read_expiry_clock()) < request.lsn {
-        true => "a transaction or a scan reads an earlier position; `waterline status` names its node",
-        false => "recent snapshots and running compactions may need the replaced files",
-    };
-    Ok(Some(obstacle.to_owned()))
+    Ok(Some("recent snapshots and running compactions may need the replaced files".to_owned()))
 }
 
 /// `finished_state` is the oldest manifest and the pinned positions of the last collection that left nothing to do.

@@ -104,7 +104,7 @@ pub struct ActiveService {
     publications: mpsc::Sender<Publication>,
     /// When `waterline tier --compact` last asked. Files then get their page copies without a delay.
     last_state_request: Mutex<Option<Instant>>,
-    /// When `waterline purge --end-history` last asked.
+    /// When `waterline purge --end-history-of-all-tables` last asked.
     last_history_request: Mutex<Option<Instant>>,
     pub finished_history_request: tokio::sync::Mutex<Option<EndHistory>>,
     start_time: Instant,

@@ -112,11 +112,13 @@ impl LocalBranch {
         })
     }
 
-    pub async fn stop_cluster(&self) -> Result<()> {
-        if self.cluster.get_config_path().exists() {
+    /// Returns whether the branch has a configuration in its directory.
+    pub async fn stop_cluster(&self) -> Result<bool> {
+        let is_configured = self.cluster.get_config_path().exists();
+        if is_configured {
             self.cluster.stop_nodes(&self.cluster.load_config()?.nodes).await?;
         }
-        Ok(())
+        Ok(is_configured)
     }
 
     pub fn remove_directory(&self) -> Result<()> {

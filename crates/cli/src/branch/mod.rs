@@ -14,6 +14,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use waterline_client::Client;
 use waterline_columnar::manifest::format::BRANCH_RECORD_PATH;
+use waterline_columnar::manifest::registry::load_registry;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{BRANCHES_PREFIX, BranchRecord, BranchState, FileId, build_branch_config, open_object_store};
 use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_restore};
@@ -21,6 +22,7 @@ use waterline_protocol::config::ObjectStoreConfig;
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, LogClient};
+use waterline_types::fail_points::pause_if_enabled;
 use waterline_types::record::LeaseHolder;
 use waterline_types::{ClusterVersion, ControlState, Lsn};
 
@@ -38,7 +40,7 @@ pub enum BranchCommand {
     /// Print each branch's name, position and state
     List(Target),
     /// Delete a branch with all its data, and let the files that only it needs be collected
-    Delete(BranchName),
+    Delete(DeleteArguments),
 }
 
 #[derive(Args)]
@@ -61,6 +63,15 @@ pub struct CreateArguments {
         next_help_heading = "Options of a local branch, which default to the parent's values and free ports"
     )]
     topology: TopologyOptions,
+}
+
+#[derive(Args)]
+pub struct DeleteArguments {
+    #[command(flatten)]
+    branch: BranchName,
+    /// Confirm that the nodes of a branch that is not a local cluster under --dir are stopped
+    #[arg(long)]
+    nodes_are_stopped: bool,
 }
 
 struct Parent {
@@ -136,6 +147,7 @@ impl Parent {
         let max_inherited_id = source.iter_object_ids().max().unwrap_or_default();
         let record = BranchRecord { max_inherited_id, state: BranchState::Creating };
         record.write_record(&*branch.store).await?;
+        pause_if_enabled("branch_create_after_record");
         let latest = ManifestReader::new(branch.store.clone()).load_latest().await?;
         let manifest = if is_unused_restore(&latest) {
             complete_restore(&branch.store, latest).await?
@@ -173,10 +185,18 @@ async fn create_branch(arguments: &CreateArguments) -> Result<()> {
     let lsn = parent.select_position(&branch, &arguments.position).await?;
     eprintln!("pinning LSN {lsn}");
     parent.replace_branch_pin(&branch, Some(lsn)).await?;
+    pause_if_enabled("branch_create_after_pin");
     let (manifest, record) = parent.publish_branch(&branch, lsn).await?;
+    pause_if_enabled("branch_create_after_manifest");
     if let Some((local, config)) = local_branch.as_ref().zip(local_config) {
         local.prepare_directory(&config, &manifest.control)?;
     }
+    pause_if_enabled("branch_create_after_directory");
+    // No lock excludes a `branch delete --config`.
+    ensure!(
+        get_pinned_lsn(&parent.log.call_leader(&GetControlState).await?, &branch.holder) == Some(lsn),
+        "another command has deleted branch {name:?} during its creation; if objects remain, delete it again"
+    );
     record.write_record(&*branch.store).await?;
     println!("{name} {lsn}");
     match local_branch {
@@ -212,26 +232,49 @@ async fn require_no_children(branch: &Branch<'_>) -> Result<()> {
     Ok(())
 }
 
-async fn delete_branch(BranchName { target, name }: &BranchName) -> Result<()> {
+/// The bucket records where the log nodes have run, but not whether they still do.
+async fn require_no_registered_nodes(branch: &Branch<'_>) -> Result<()> {
+    let latest = ManifestReader::new(branch.store.clone()).load_latest().await?;
+    let Some(cluster) = &latest.cluster else { return Ok(()) };
+    let locations = load_registry(&*branch.store, cluster.id).await?.unwrap_or_default().locations;
+    let descriptions: Vec<_> = locations
+        .iter()
+        .filter_map(|(name, location)| Some(format!("{name} on {}", location.as_ref()?.machine)))
+        .collect();
+    ensure!(descriptions.is_empty(), "its log has been started: {}", descriptions.join(", "));
+    Ok(())
+}
+
+async fn delete_branch(arguments: &DeleteArguments) -> Result<()> {
+    let BranchName { target, name } = &arguments.branch;
     let local_branch = LocalBranch::lock_branch(target, name)?;
     let parent = Parent::connect(target).await?;
     let branch = parent.open_branch(name).await?;
     ensure!(branch.pinned_lsn.is_some() || branch.record.is_some(), "no branch is named {name:?}");
     require_no_children(&branch).await?;
-    if let Some(local) = &local_branch {
-        local.stop_cluster().await?;
+    if let Some(local) = &local_branch
+        && local.stop_cluster().await?
+    {
         // A child may have been created until the log stopped.
         require_no_children(&branch).await?;
+    } else if !arguments.nodes_are_stopped && branch.record.is_some_and(|record| record.state != BranchState::Deleting)
+    {
+        require_no_registered_nodes(&branch).await.with_context(|| {
+            format!("branch {name:?} may be running; stop its nodes and add --nodes-are-stopped, or use --dir if it is local")
+        })?;
     }
     let max_inherited_id = branch.record.map_or(FileId::default(), |record| record.max_inherited_id);
     BranchRecord { max_inherited_id, state: BranchState::Deleting }.write_record(&*branch.store).await?;
+    pause_if_enabled("branch_delete_after_record");
     local_branch.as_ref().map(LocalBranch::remove_directory).transpose()?;
     eprintln!("deleting the objects under {:?}", branch.store_config.prefix);
     let paths = branch.store.list(None).map_ok(|object| object.location);
     let paths = paths.try_filter(|path| future::ready(path.as_ref() != BRANCH_RECORD_PATH));
     branch.store.delete_stream(paths.boxed()).try_for_each(|_| future::ok(())).await?;
+    pause_if_enabled("branch_delete_after_objects");
     if branch.pinned_lsn.is_some() {
         parent.replace_branch_pin(&branch, None).await?;
     }
+    pause_if_enabled("branch_delete_after_pin");
     branch.store.delete(&BRANCH_RECORD_PATH.into()).await.context("cannot delete the record of the branch")
 }

@@ -53,7 +53,8 @@ pub struct RestoreTableArguments {
 
 /// The result of `definition.sql`.
 struct Definition {
-    owner: String,
+    /// The role's name may belong to another role by now.
+    owner_id: u32,
     creation: String,
     column_list: String,
     row_source: String,
@@ -114,7 +115,7 @@ impl TableCopy {
             completions.push(format!("SELECT setval({sequence}, {last_value}, {is_called})"));
         }
         Ok(Definition {
-            owner: row.get("owner"),
+            owner_id: row.get("owner_id"),
             creation: row.get("creation"),
             column_list: row.get("column_list"),
             row_source: row.get("row_source"),
@@ -124,11 +125,11 @@ impl TableCopy {
 
     /// Returns the row count. The owner's functions, such as those of constraints and indexes, run as the owner.
     async fn copy_table(&self, source: &SqlSession, target: &SqlSession) -> SqlResult<u64> {
-        let Definition { owner, creation, column_list, row_source, completions } =
+        let Definition { owner_id, creation, column_list, row_source, completions } =
             self.fetch_definition(source).await?;
         // 10 is the bootstrap superuser, who replaces an owner that was dropped.
-        let owner_query = "SELECT rolname::text FROM pg_roles WHERE rolname = $1 OR oid = 10 ORDER BY oid DESC LIMIT 1";
-        let owner: String = target.query_one(owner_query, &[&owner]).await?.get(0);
+        let owner_query = "SELECT rolname::text FROM pg_roles WHERE oid IN ($1, 10) ORDER BY oid DESC LIMIT 1";
+        let owner: String = target.query_one(owner_query, &[&owner_id]).await?.get(0);
         let (table, role, role_text) = (&self.new_name, quote_identifier(&owner), quote_literal(&owner));
         let script = format!(
             "{SESSION_SETTINGS}; BEGIN; SET waterline.expression_role = {role_text}; {creation}; \

@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use waterline_columnar::manifest::TimePosition;
 use waterline_columnar::manifest::rpc::FoldThrough;
-use waterline_types::{Lsn, Result, error};
+use waterline_types::{ClusterVersion, Lsn, Result, error};
 
 use super::Client;
 
@@ -18,6 +18,14 @@ impl Client {
         let (commit_lsn, store) = (self.fetch_read_position().await?.commit_lsn, self.get_column_store());
         let lsn = loop {
             let latest = store.refresh().await?;
+            // An idle cluster does not fold the end of an upgrade.
+            if latest.control.version < ClusterVersion::V6 {
+                let control = self.fetch_control_state().await?;
+                if control.version >= ClusterVersion::V6 {
+                    self.0.transcoder.call_active(&FoldThrough(control.lsn)).await?;
+                    continue;
+                }
+            }
             match store.get_manifest_reader().find_position_at_time(&latest, unix_us).await? {
                 TimePosition::At(lsn) => break Some(lsn),
                 _ if latest.watermark < commit_lsn => {

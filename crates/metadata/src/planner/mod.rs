@@ -84,11 +84,15 @@ fn get_size_tier(size: u64, first_tier_limit: u64) -> u32 {
     (size / first_tier_limit).checked_ilog(TIER_FAN_IN as u64).map_or(0, |tier| tier + 1)
 }
 
+pub(crate) fn get_min_purge_delay(settings: &Settings) -> Duration {
+    Duration::from_secs(settings.retention_seconds).min(DEFAULT_MIN_PURGE_DELAY)
+}
+
 impl Policy {
     pub fn new(settings: &Settings, root_uri: &str) -> Self {
         Self {
             target_file_bytes: settings.target_file_size.as_u64(),
-            min_purge_delay: Duration::from_secs(settings.retention_seconds).min(DEFAULT_MIN_PURGE_DELAY),
+            min_purge_delay: get_min_purge_delay(settings),
             max_purge_delay: Duration::from_secs(settings.max_purge_delay_seconds),
             page_copy_delay: (settings.page_copy_percent > 0)
                 .then(|| Duration::from_millis(settings.fold_interval_ms) * (TIER_FAN_IN as u32 + 2)),

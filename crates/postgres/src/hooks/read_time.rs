@@ -17,6 +17,8 @@ use crate::transaction::catalog::store::run_separately;
 /// 2000-01-01, from which PostgreSQL counts microseconds.
 const POSTGRES_EPOCH_UNIX_US: i64 = 946_684_800_000_000;
 const POSITION_SEPARATOR: &str = " (LSN ";
+/// The inputs of `timestamptz` that depend on the clock.
+const RELATIVE_TIME_WORDS: [&str; 4] = ["now", "today", "yesterday", "tomorrow"];
 
 static READ_TIME: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 
@@ -60,6 +62,12 @@ unsafe extern "C-unwind" fn check_read_time(
     // A default that has left the retention would be ignored at login, and the session would read the newest position.
     if !matches!(source, GucSource::PGC_S_CLIENT | GucSource::PGC_S_SESSION) || !pg_sys::IsTransactionState() {
         pg_sys::GUC_check_errdetail_string = pg_sys::pstrdup(c"Only SET or a connection option can set it.".as_ptr());
+        return false;
+    }
+    // Each backend resolves a connection option once, and then serves every session that has the same options.
+    let lowercase_text = CStr::from_ptr(*text).to_string_lossy().to_lowercase();
+    if source == GucSource::PGC_S_CLIENT && RELATIVE_TIME_WORDS.iter().any(|word| lowercase_text.contains(word)) {
+        pg_sys::GUC_check_errdetail_string = pg_sys::pstrdup(c"A connection option needs an absolute time.".as_ptr());
         return false;
     }
     let value = pg_sys::guc_strdup(pg_sys::PGERROR as c_int, resolve_time(*text).as_ptr());
