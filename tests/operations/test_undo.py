@@ -169,9 +169,11 @@ def test_deleted_rows_are_restored_under_another_name(cluster: Cluster) -> None:
 
 def test_restored_partition_keeps_its_owner_and_sequence_options(cluster: Cluster) -> None:
     cluster.query(
-        """CREATE ROLE seller; CREATE TABLE sales (id int GENERATED ALWAYS AS IDENTITY, "n'" int) PARTITION BY LIST (id);
+        """CREATE ROLE seller;
+        CREATE TABLE sales (id int GENERATED ALWAYS AS IDENTITY, "n'" int) PARTITION BY LIST (id);
         CREATE TABLE sales_0 PARTITION OF sales DEFAULT; INSERT INTO sales DEFAULT VALUES;
-        ALTER TABLE sales_0 OWNER TO seller; CREATE SEQUENCE numbers INCREMENT -50; ALTER SEQUENCE numbers OWNER TO seller;
+        ALTER TABLE sales_0 OWNER TO seller; CREATE SEQUENCE numbers INCREMENT -50;
+        ALTER SEQUENCE numbers OWNER TO seller;
         ALTER SEQUENCE numbers OWNED BY sales_0."n'"; ALTER TABLE sales_0 ALTER "n'" SET DEFAULT nextval('numbers');
         INSERT INTO sales_0 DEFAULT VALUES"""
     )
