@@ -161,7 +161,10 @@ def test_layers_from_before_a_restore_bring_back_no_discarded_commit(start_clust
         cluster.kill_node("transcoder-0")
     cluster.query("UPDATE items SET quantity = 1")
     if is_in_place:
-        wait_until(lambda: sum_metric(cluster, "untiered_bytes") > 10_000_000, "the layers of the update")
+        commit_lsn = cluster.get_commit_lsn()
+        wait_until(lambda: sum_metric(cluster, "applied_lsn", ["pageserver-0"]) >= commit_lsn, "the update's replay")
+        # The layers of the insert and of the update have over 5 MB each.
+        wait_until(lambda: sum_metric(cluster, "disk_bytes", ["pageserver-0"]) > 10_000_000, "the layers of the update")
     else:
         wait_for_checkpoints(cluster)
     cluster.kill_node("pageserver-0")
