@@ -93,6 +93,9 @@ def cluster(start_shared_cluster) -> Cluster:
 
 def test_changes_that_exceed_the_cache_are_not_fetched_for_it_again(cluster: Cluster) -> None:
     sql = "SELECT count(id) FROM notes"
+    # The cache tries again at each new watermark, so the query server must already have that of the first fold.
+    cluster.tier()
+    cluster.restart_node("query-0")
     cluster.query("CREATE TABLE notes AS SELECT id, repeat(md5(id::text), 12) FROM generate_series(1, 60000) AS id")
     assert cluster.query(sql, "query-server") == [(60000,)]
     fetched_bytes = get_fetched_bytes(cluster)
