@@ -187,23 +187,52 @@ def test_generated_reports_equal_the_general_path(cluster: Cluster, is_full_size
                 disturb_cluster(cluster, round_index, tmp_path)
 
 
+def test_report_on_tiered_rows_needs_no_page_server(cluster: Cluster) -> None:
+    """The entries are newer than the statement, so the background advance has not computed its delta."""
+    sql = "SELECT count(*), sum(refunded * 2) FROM orders"
+    lsn = cluster.get_current_lsn()
+    expected_rows = fetch_rows(cluster, sql, lsn, query_index=1)
+    cluster.query(REFUND)
+    cluster.tier()
+    wait_until(lambda: "recent_rows=0" in str(cluster.query("EXPLAIN TABLE orders", "query-server")), "the manifest")
+    create_entries(cluster, sql)
+    page_servers = cluster.get_node_names("pageserver")
+    cluster.kill_node(*page_servers)
+    try:
+        assert fetch_rows(cluster, sql, lsn) == expected_rows
+    finally:
+        cluster.restart_node(*page_servers)
+
+
 def test_roles_with_different_row_security_share_no_entries(cluster: Cluster) -> None:
     """Comes last, since `query-1` can lose its session while it is paused."""
+    # The rows that the policy leaves must be enough for entries.
+    cluster.query("INSERT INTO orders (id, region) SELECT id, id % 7 FROM generate_series(100001, 130000) AS id")
+    cluster.tier()
     cluster.query("""CREATE ROLE analyst; GRANT SELECT ON orders TO analyst;
                      ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
                      CREATE POLICY own_regions ON orders USING (region <> current_setting('app.region')::int)""")
     sql = "SELECT count(*), sum(refunded) FROM orders"
+
+    def count_cached_ranges() -> float:
+        return get_counter(cluster, "reused_ranges") + get_counter(cluster, "corrected_ranges")
+
+    def compare_cached_report() -> bool:
+        """Returns whether the report has used entries. It runs locally if a slow query server counts as down."""
+        old_count = count_cached_ranges()
+        connection.execute("SET waterline.enable_offload = on")
+        rows = connection.execute(sql).fetchall()
+        connection.execute("SET waterline.enable_offload = off")
+        assert rows == connection.execute(sql).fetchall()
+        return count_cached_ranges() > old_count
+
     cluster.pause_node("query-1")
     try:
         with cluster.connect_postgres() as connection:
             connection.execute("SET waterline.offload_min_rows = 0")
-            old_count = get_counter(cluster, "corrected_ranges")
-            for _, (role, region) in itertools.product(range(3), [("postgres", 1), ("analyst", 1), ("analyst", 2)]):
+            for _, (role, region) in itertools.product(range(2), [("postgres", 1), ("analyst", 1), ("analyst", 2)]):
                 cluster.query(REFUND)
-                connection.execute(f"SET ROLE {role}; SET app.region = {region}; SET waterline.enable_offload = on")
-                rows = connection.execute(sql).fetchall()
-                connection.execute("SET waterline.enable_offload = off")
-                assert rows == connection.execute(sql).fetchall()
-            assert get_counter(cluster, "corrected_ranges") > old_count
+                connection.execute(f"SET ROLE {role}; SET app.region = {region}")
+                wait_until(compare_cached_report, f"the report of {role} without region {region} to use entries")
     finally:
         cluster.resume_node("query-1")

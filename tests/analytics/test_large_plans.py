@@ -90,6 +90,22 @@ def get_counter(cluster: Cluster, name: str) -> float:
     return cluster.get_metrics("query-0").get(f"waterline_{name}_total", 0)
 
 
+def check_range_source(cluster: Cluster, sql: str, expected_rows: list[Row]) -> str:
+    """Runs `sql`, and returns whether its ranges were "computed", all "cached", or it took the "general" path."""
+    names = ["query_computed_ranges", "query_reused_ranges", "query_corrected_ranges"]
+    old_counts = [get_counter(cluster, name) for name in names]
+    assert cluster.query(sql, "query-server") == expected_rows, sql
+    is_computed, *is_cached = (
+        get_counter(cluster, name) > count for name, count in zip(names, old_counts, strict=True)
+    )
+    return "computed" if is_computed else "cached" if any(is_cached) else "general"
+
+
+def wait_for_entries(cluster: Cluster, sql: str) -> None:
+    rows = query_locally(cluster, sql)
+    wait_until(lambda: check_range_source(cluster, sql, rows) == "cached", f"the entries of {sql}")
+
+
 def test_range_joins_cover_files_rewrites_and_recent_changes(cluster: Cluster) -> None:
     cluster.query("UPDATE orders SET amount = amount + 1 WHERE id % 997 = 0; DELETE FROM lines WHERE id % 991 = 0")
     cluster.tier()
@@ -127,9 +143,8 @@ def test_cached_aggregates_are_exact_at_every_position(cluster: Cluster) -> None
         rows = expected[cluster.get_current_lsn()] = query_locally(cluster, REPORT)
         assert [cluster.query(REPORT, "query-server") for _ in range(2)] == [rows, rows]
 
-    old_count = get_counter(cluster, "query_reused_ranges")
-    check_queries(cluster, 3 * CACHED_QUERIES)
-    assert get_counter(cluster, "query_reused_ranges") > old_count
+    for sql in CACHED_QUERIES:
+        wait_for_entries(cluster, sql)
     for statement in (
         "UPDATE orders SET amount = -500 WHERE id IN (8, 64536, 140000)",
         "UPDATE orders SET amount = 1, region = 3 WHERE id IN (8, 16)",
@@ -143,7 +158,7 @@ def test_cached_aggregates_are_exact_at_every_position(cluster: Cluster) -> None
     assert {lsn: cluster.query(REPORT, "query-server", at_lsn=lsn) for lsn in expected} == expected
     for default in (1, 2):
         cluster.query(f"ALTER TABLE orders ADD fee int DEFAULT {default}")
-        check_queries(cluster, 2 * ["SELECT sum(fee) FROM orders"])
+        wait_for_entries(cluster, "SELECT sum(fee) FROM orders")
         cluster.query("ALTER TABLE orders DROP fee")
     cluster.run_command("purge", "orders")
     check_queries(cluster, CACHED_QUERIES)
@@ -208,16 +223,17 @@ def test_cached_aggregates_and_range_joins_apply_key_deletes(start_cluster) -> N
     # A fold locates consecutive keys without their file.
     cluster.query("INSERT INTO ledger SELECT id, 1 FROM generate_series(1, 140001) AS id WHERE id <> 7")
     cluster.tier()
-    queries = {
-        "SELECT sum(amount) FROM ledger": "ScanExec",
-        "SELECT sum(a.amount) FROM ledger AS a JOIN ledger AS b USING (id)": "RangeExec",
-    }
+    cached_queries = ["SELECT sum(amount) FROM ledger", "SELECT sum(a.amount) FROM ledger AS a JOIN ledger USING (id)"]
+    # An outer join is never incremental.
+    range_query = "SELECT sum(b.amount) FROM ledger AS a LEFT JOIN ledger AS b USING (id)"
 
     def check_sums(expected_sum: int) -> None:
         wait_for_plan(cluster, "TABLE ledger", "recent_rows=0")
-        for sql, operator in queries.items():
-            wait_for_plan(cluster, sql, operator)
-            assert [cluster.query(sql, "query-server") for _ in range(2)] == [[(expected_sum,)]] * 2
+        wait_for_plan(cluster, range_query, "RangeExec")
+        assert check_range_source(cluster, range_query, [(expected_sum,)]) == "general"
+        for sql in cached_queries:
+            sources = [check_range_source(cluster, sql, [(expected_sum,)]) for _ in range(3)]
+            assert "computed" in sources and sources[-1] == "cached"
 
     check_sums(140_000)
     contents = {path: path.read_bytes() for path in list_current_files(cluster) if "system" not in path.parts}
@@ -228,8 +244,10 @@ def test_cached_aggregates_and_range_joins_apply_key_deletes(start_cluster) -> N
     assert "key-deletes" in cluster.run_command("files", "--json")
     for path, content in contents.items():
         path.write_bytes(content)
-    check_sums(139_995)
-    cluster.tier(evict=True)
+    for sql in cached_queries:
+        assert check_range_source(cluster, sql, [(139_995,)]) != "general"
+    # Without entries, the ranges are computed from the files and their key deletes.
+    cluster.restart_node("query-0")
     check_sums(139_995)
 
 

@@ -24,7 +24,7 @@ use crate::status::{convert_to_status, wrap_error};
 
 /// A server that cannot reach the log, the object store or the page servers reports that, so that the statement runs elsewhere.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// From 1970-01-01 to 2000-01-01, where PostgreSQL's dates and timestamps start.
 const EPOCH_DAYS: i32 = 10_957;
 const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;

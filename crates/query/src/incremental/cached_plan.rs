@@ -21,6 +21,7 @@ use super::layout::Layout;
 use super::plan::RangePlan;
 use super::range_task::{RangeEngine, RangeTask};
 use super::states::{RangeStates, StateFormat, count_batch_rows, count_bytes};
+use crate::offload::{HEALTH_CHECK_INTERVAL, RESPONSE_TIMEOUT};
 use crate::snapshot::Snapshot;
 use crate::status::wrap_error;
 
@@ -38,6 +39,23 @@ pub struct Request<'a> {
     pub plan: &'a RangePlan,
     pub snapshot: &'a Arc<Snapshot>,
     pub engine: &'a dyn RangeEngine,
+}
+
+impl Request<'_> {
+    /// Returns `None` if the page servers are down, which deltas need, and the ranges can be computed without them.
+    pub async fn run_unless_outage<T>(&self, work: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        let wait_for_outage = async {
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            while self.snapshot.client.check_page_servers(RESPONSE_TIMEOUT).is_ok() {
+                tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = work => result.map(Some),
+            () = wait_for_outage, if self.snapshot.view.get_lsn() == self.snapshot.lsn => Ok(None),
+        }
+    }
 }
 
 /// Computes the ranges of one request.
@@ -146,7 +164,8 @@ impl CachedPlan {
         // The entry that another statement has computed may be of no use here, so the last attempt computes every range.
         for may_share in [true, false] {
             let is_missing = |index: usize, _: &Entry| range_states[index].is_none();
-            let (entries, corrections) = self.fetch_corrections(pin, request.snapshot, is_missing).await?;
+            let fetch = request.run_unless_outage(self.fetch_corrections(pin, request.snapshot, is_missing));
+            let (entries, corrections) = fetch.await?.unwrap_or_else(|| (vec![None; range_states.len()], Vec::new()));
             let (mut reused_count, mut corrected_count) = (0, 0);
             for (index, (entry, corrections)) in entries.iter().zip(corrections).enumerate() {
                 if let Some((entry, mut corrections)) = entry.as_ref().zip(corrections) {

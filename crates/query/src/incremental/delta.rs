@@ -20,11 +20,11 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use waterline_columnar::convert_rows;
-use waterline_types::Lsn;
+use waterline_types::{Lsn, TableDescriptor};
 
-use super::journal::Journal;
+use super::journal::{Interval, Journal};
 use super::layout::Layout;
-use super::plan::{InputColumn, RangePlan, Subtraction, find_or_push};
+use super::plan::{InputColumn, RangePlan, Source, Subtraction, find_or_push};
 use super::probe::{Probe, ValueSelection, convert_to_integers, merge_ranges, project_partition};
 use super::signed_rows::{SignedRows, assemble_batch};
 use super::states::{StateFormat, build_batch, count_bytes};
@@ -129,8 +129,15 @@ impl DeltaBuilder<'_> {
     /// Returns the states at `lsn` minus those at `base_lsn`, or `None` for a gap. `snapshot` may have any position.
     pub async fn compute_interval(&self, snapshot: &Snapshot, base_lsn: Lsn, lsn: Lsn) -> Result<Option<Delta>> {
         let compute = async {
-            let inputs = 0..self.plan.sources.len();
-            let changes = try_join_all(inputs.map(|input| self.read_changes(snapshot, input, base_lsn, lsn))).await?;
+            let fetch_partition =
+                |table: &Arc<TableDescriptor>| self.journal.fetch_intervals(&snapshot.client, table.id, base_lsn, lsn);
+            let fetch_input = |source: &Source| try_join_all(source.partitions.iter().map(fetch_partition));
+            let intervals = try_join_all(self.plan.sources.iter().map(fetch_input)).await.map_err(wrap_error)?;
+            let all_intervals = intervals.iter().flatten().flatten().collect_vec();
+            let _permit = self.journal.reserve_decoding(&all_intervals).await;
+            let inputs = intervals.into_iter().enumerate();
+            let changes: Vec<_> =
+                inputs.map(|(input, intervals)| self.decode_changes(input, intervals)).try_collect()?;
             if changes.len() == 1 || changes.iter().all(SignedRows::is_empty) {
                 return self.join_changes(snapshot, &changes).await;
             }
@@ -171,12 +178,11 @@ impl DeltaBuilder<'_> {
         InputShape { scanned_columns, scanned_schema, output_schema }
     }
 
-    async fn read_changes(&self, snapshot: &Snapshot, input: usize, base_lsn: Lsn, lsn: Lsn) -> Result<SignedRows> {
+    /// `intervals` is by partition.
+    fn decode_changes(&self, input: usize, intervals: Vec<Vec<Arc<Interval>>>) -> Result<SignedRows> {
         let (source, shape) = (&self.plan.sources[input], self.get_shape(input));
-        let partitions = source.partitions.iter();
-        let fetches = partitions.map(|table| self.journal.fetch_intervals(&snapshot.client, table.id, base_lsn, lsn));
         let mut parts = Vec::new();
-        for (table, intervals) in source.partitions.iter().zip(try_join_all(fetches).await.map_err(wrap_error)?) {
+        for (table, intervals) in source.partitions.iter().zip(intervals) {
             let projection = project_partition(source, table, &shape.scanned_columns)?;
             let pages = intervals.iter().flat_map(|interval| interval.get_pages());
             let versions = pages.flat_map(|page| [(false, &page.added), (true, &page.removed)]);

@@ -12,7 +12,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReser
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use waterline_client::Client;
 use waterline_protocol::change_batch::{Change, ChangeBatch};
 use waterline_types::{Direction, KeyRange, Lsn, Result, TableId, error};
@@ -27,9 +27,15 @@ pub struct Page {
     reservation: Arc<MemoryReservation>,
 }
 
+impl Page {
+    fn count_bytes(&self) -> usize {
+        self.added.get_byte_count() + self.removed.get_byte_count()
+    }
+}
+
 impl Drop for Page {
     fn drop(&mut self) {
-        self.reservation.shrink(self.added.get_byte_count() + self.removed.get_byte_count());
+        self.reservation.shrink(self.count_bytes());
     }
 }
 
@@ -51,12 +57,23 @@ pub struct Journal {
     intervals: Mutex<HashMap<TableId, Vec<Arc<Interval>>>>,
     reservation: Arc<MemoryReservation>,
     pub capacity_bytes: usize,
+    /// One permit for each KiB of `capacity_bytes`.
+    decoding_permits: Semaphore,
 }
 
 impl Journal {
     pub fn new(memory_pool: &Arc<dyn MemoryPool>, capacity_bytes: usize) -> Self {
         let reservation = Arc::new(MemoryConsumer::new("Journal").register(memory_pool));
-        Self { intervals: Mutex::default(), reservation, capacity_bytes }
+        let decoding_permits = Semaphore::new(capacity_bytes / 1024);
+        Self { intervals: Mutex::default(), reservation, capacity_bytes, decoding_permits }
+    }
+
+    /// Each delta decodes its own copy of `intervals`. Waits until all copies together are within the journal's capacity.
+    /// A caller must not wait with a permit of its own.
+    pub async fn reserve_decoding(&self, intervals: &[&Arc<Interval>]) -> SemaphorePermit<'_> {
+        let byte_count: usize = intervals.iter().flat_map(|interval| interval.get_pages()).map(Page::count_bytes).sum();
+        let permit_count = u32::try_from(byte_count.min(self.capacity_bytes) / 1024).unwrap_or(u32::MAX);
+        self.decoding_permits.acquire_many(permit_count).await.expect("the semaphore is never closed")
     }
 
     /// Fails with `BelowHorizon` after an eviction or a bulk job, and with `LimitExceeded` if the rows do not fit.

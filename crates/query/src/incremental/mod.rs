@@ -206,7 +206,9 @@ impl AggregateCache {
         range_states: &mut [RangeStates],
     ) -> Result<()> {
         let filters = &request.plan.fingerprint.input_filters[selection.column.input];
-        let delta = cached.create_delta_builder().compute_filter_change(request.snapshot, selection, filters).await?;
+        let builder = cached.create_delta_builder();
+        let delta = builder.compute_filter_change(request.snapshot, selection, filters);
+        let delta = request.run_unless_outage(delta).await?.flatten();
         let mut corrections = vec![Some(Vec::new()); range_states.len()];
         apply_delta(delta.as_ref(), false, &cached.format, &mut corrections, |_| true)?;
         let (run, missing_indexes) =
