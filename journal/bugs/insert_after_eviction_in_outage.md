@@ -11,4 +11,4 @@ instead would fill the disk sooner in an outage.
 
 **Cost.** Each page server reads the directory, filter and key pages of each new file among a table's greatest keys: at least one GET for each written table and fold. Counted from the code, not measured.
 
-**Test.** `tests/pageserver/regressions/test_insert_after_eviction_in_outage.py`, which fails on a0916a8. Since [untiered data has its own share](../decisions/untiered-share.md), short transactions evict nothing in an outage, so the test evicts before it.
+**Test.** `tests/pageserver/regressions/test_insert_after_eviction_in_outage.py`, which fails on a0916a8. Since [untiered data has its own share](../decisions/untiered-share.md), short transactions evict nothing in an outage, so the test pauses an eviction that follows a fold until the outage has begun.

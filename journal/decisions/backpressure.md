@@ -42,7 +42,7 @@ so folds took about 1,560 rows in 6.2 to 8 s. The leader was killed after 240 s.
 | Rate in the last minute | 235 to 279 a second, against 250 folded |
 | Largest log directory | 152 MiB |
 | Rate in the seconds around the failover | 204 to 277 |
-| Worst fall in the paced phase | 266, 188, 97 and 69 in consecutive seconds, once, while other tests ran on the same cores. The cause was not established |
+| Worst fall in the paced phase | 266, 188, 97 and 69 in consecutive seconds, once, while other tests ran on the same cores. The cause was not established; see [the review](review-of-backpressure.md) |
 
 ## What failed
 
@@ -56,7 +56,7 @@ so folds took about 1,560 rows in 6.2 to 8 s. The leader was killed after 240 s.
 
 ## Limits
 
-- A write that waits for two thirds of `retry_timeout_ms` fails although folds advance. Under a backlog of short transactions, that ends a large transaction which needs more than its eighth of the rate.
+- A large transaction fails although folds advance if its intents and the other writes since the first one fill the log, which no fold can free.
 - A transcoder reports an outage of the store only after up to 90 s. Until then the outage looks like a late fold, and a small disk refuses later than it did. The nodes' probes of the store
   would be sooner, but they also fail at 3 s of latency, when folds still advance.
 - The free space of the file system refuses writes, but does not pace them.

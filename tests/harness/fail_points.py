@@ -15,8 +15,11 @@ class FailPoints:
         """Pauses the next thread that reaches the point, and no later one."""
         (self.directory / name).touch()
 
+    def is_paused(self, name: str) -> bool:
+        return (self.directory / f"{name}.paused").exists()
+
     def wait_for_pause(self, name: str) -> None:
-        wait_until((self.directory / f"{name}.paused").exists, f"a thread to reach the fail point {name}")
+        wait_until(lambda: self.is_paused(name), f"a thread to reach the fail point {name}")
 
     def resume_thread(self, name: str) -> None:
         (self.directory / f"{name}.paused").unlink()

@@ -22,7 +22,9 @@ const TURN_DURATION: Duration = Duration::from_millis(300);
 const TURN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a cold wait and a failure of the store are remembered. It is longer than a read takes to fail.
 const MEMORY_DURATION: Duration = Duration::from_secs(15);
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Batches take turns only for this long after half of the limit was in use.
+const CONTENTION_DURATION: Duration = Duration::from_secs(1);
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_STATEMENT_COUNT: usize = 4096;
 /// Together with the waiters of locks, cold waits leave an eighth of the backends.
 const BACKENDS_PER_WAIT: usize = 8;
@@ -44,6 +46,7 @@ pub struct ColdWaits {
 struct State {
     last_wait_time: Option<Instant>,
     failure_time: Option<Instant>,
+    contention_time: Option<Instant>,
     /// By the hash of a batch's statements, the last time at which it kept its backend in a cold wait.
     statements: HashMap<u64, Instant>,
 }
@@ -125,7 +128,16 @@ impl ColdWaits {
     }
 
     pub fn needs_turn(&self, statement_hash: u64) -> bool {
-        self.state.lock().statements.contains_key(&statement_hash)
+        self.is_contended() && self.state.lock().statements.contains_key(&statement_hash)
+    }
+
+    /// Queued batches do not count. Otherwise the turns of a busy statement that was slow once would sustain their own queue.
+    fn is_contended(&self) -> bool {
+        let state = &mut *self.state.lock();
+        if 2 * self.get_backend_count() >= self.limit {
+            state.contention_time = Some(Instant::now());
+        }
+        state.contention_time.is_some_and(|time| time.elapsed() < CONTENTION_DURATION)
     }
 
     pub async fn wait_for_turn(&self) -> Turn {
@@ -133,7 +145,7 @@ impl ColdWaits {
         let mut turns = self.turns.lock().await;
         loop {
             turns.retain(|(start_time, turn)| turn.strong_count() > 0 && start_time.elapsed() < TURN_DURATION);
-            if turns.len() + self.get_backend_count() < self.limit || self.is_in_outage() {
+            if turns.len() + self.get_backend_count() < self.limit || self.is_in_outage() || !self.is_contended() {
                 let turn = Turn::default();
                 turns.push((Instant::now(), Arc::downgrade(&turn)));
                 return turn;
@@ -154,12 +166,30 @@ impl ColdWaits {
     pub async fn expire_entries(&self) {
         loop {
             tokio::time::sleep(EXPIRY_INTERVAL).await;
-            let state = &mut *self.state.lock();
             // A statement that is queued has had no chance to wait again.
-            if self.get_backend_count() + self.queued_count.load(Ordering::Relaxed) < self.limit / 2 {
+            if !self.is_contended() {
+                let state = &mut *self.state.lock();
                 state.statements.retain(|_, &mut time| is_recent(Some(time)));
                 self.is_active.store(is_recent(state.last_wait_time), Ordering::Relaxed);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn turns_end_with_the_cold_waits() {
+        const STATEMENT_HASH: u64 = 1;
+        let waits = ColdWaits::new(64);
+        let guards: Vec<_> = (0..waits.limit).map(|_| waits.register_wait(Some(STATEMENT_HASH))).collect();
+        assert!(waits.needs_turn(STATEMENT_HASH));
+
+        let _queued_batches: Vec<_> = (0..100).map(|_| waits.register_queued_batch()).collect();
+        drop(guards);
+        std::thread::sleep(CONTENTION_DURATION);
+        assert!(!waits.needs_turn(STATEMENT_HASH));
     }
 }

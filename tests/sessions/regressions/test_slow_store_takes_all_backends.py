@@ -53,7 +53,7 @@ def test_cold_reads_leave_backends_to_other_statements(cold_cluster, name):
 
     def are_readers_without_backends():
         metrics = cluster.get_metrics("compute-0")
-        waiter_count = metrics["waterline_compute_cold_waiters"]
+        waiter_count = metrics.get("waterline_compute_cold_waiters", 0)
         return waiter_count > MAX_BACKENDS and metrics["waterline_compute_cold_wait_backends"] <= MAX_BACKENDS / 2
 
     with cluster.connect_postgres() as connection, ThreadPoolExecutor(CLIENT_COUNT) as executor:

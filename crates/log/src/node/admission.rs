@@ -12,11 +12,11 @@
 use waterline_types::control::ValidationOutcome;
 use waterline_types::job::FileBlock;
 use waterline_types::record::Attachment;
-use waterline_types::{ControlState, Error, NodeName, Record, Result, SequenceId, error};
+use waterline_types::{ClusterVersion, ControlState, Error, NodeName, Record, Result, SequenceId, error};
 
 use super::commit_block::{RecordHandle, RecordSummary};
 use super::file_admission::FileAdmission;
-use super::pacing::{BULK_LIMIT_SHARE, Observation, Pacer};
+use super::pacing::{BULK_LIMIT_SHARE, BULK_START_SHARE, Observation, Pacer};
 use super::{Attempt, DiskBudget};
 use crate::consensus::TICK_MS;
 
@@ -31,7 +31,7 @@ const REPORTED_LAG_SECONDS: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct AdmissionOptions {
-    /// A write is refused after this delay even while folds advance, so that its client learns the outcome.
+    /// A delayed write gets a reply within this time, before its sender's retry timeout. See [`Admission::can_extend_delay`].
     pub max_delay_ms: u64,
     /// No write is admitted while an older one than this is not folded.
     pub max_lag_seconds: Option<f64>,
@@ -107,6 +107,7 @@ pub(super) struct Admission {
     /// A write that does not fit waits for a fold if it is no larger than this.
     max_awaited_bytes: u64,
     max_delay_ticks: u64,
+    can_extend_delay: bool,
     /// For how long tiering has been reported as stopped.
     stop_ticks: u64,
     /// For how long folds have been stopped, and no bulk write could start.
@@ -190,6 +191,12 @@ impl Admission {
             if have_folds_stopped { 0 } else { find_min(DiskUsage::get_bulk_limit_bytes).min(log_bytes) };
         self.max_delay_ticks =
             (max_delay_ms / TICK_MS).min(if have_folds_stopped { MAX_STOPPED_DELAY_TICKS } else { u64::MAX });
+        let is_log_blocked = !will_free_log && disks.last().is_some_and(|log| log.get_used_share() >= BULK_START_SHARE);
+        // A sender of an earlier release would reach its retry timeout, and report an unknown outcome.
+        self.can_extend_delay = folds.lag_seconds.is_some()
+            && !have_folds_stopped
+            && !is_log_blocked
+            && state.version >= ClusterVersion::V6;
         let is_bulk_stalled = have_folds_stopped && !self.pacer.has_own_allowance(WriteClass::BulkStart);
         self.bulk_stall_ticks = if is_bulk_stalled { self.bulk_stall_ticks + 1 } else { 0 };
         self.delays_intents = false;
@@ -214,9 +221,15 @@ impl Admission {
         };
     }
 
-    /// Returns the delay after which a waiting write is refused.
+    /// Returns whether folds will make room. A write that has reached the maximum delay is then repeated, and otherwise refused.
+    pub fn can_extend_delay(&self) -> bool {
+        self.can_extend_delay
+    }
+
+    /// Returns the delay after which a waiting write leaves its queue.
     pub fn get_max_delay_ticks(&self) -> u64 {
-        self.max_delay_ticks
+        // An overloaded leader skips ticks, and must still reply before the sender's timeout.
+        if self.can_extend_delay { self.max_delay_ticks / 2 } else { self.max_delay_ticks }
     }
 
     /// Follows each update while tiering has stopped. Delays further intents, and so in the end refuses them, if no replica of some
@@ -319,7 +332,8 @@ impl Admission {
         let (class, byte_count, fits) = (write.class, write.byte_count as u64, self.has_space(write));
         let is_short = class == WriteClass::Short;
         let is_held = class == WriteClass::BulkContinuation && self.delays_intents;
-        let can_share = !is_short && self.pacer.has_shared_allowance(byte_count) && byte_count <= self.free_bytes / 2;
+        let can_share =
+            !is_short && self.pacer.has_shared_allowance(class, byte_count) && byte_count <= self.free_bytes / 2;
         if !is_held && (fits && self.pacer.has_own_allowance(class) || can_share) {
             return Decision::Admit;
         }

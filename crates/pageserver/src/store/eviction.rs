@@ -156,6 +156,7 @@ impl Store {
     ///
     /// If the disk has no space to refresh a resident table first, it evicts rows of other tables instead.
     pub fn evict_oldest_layer(&self, watermark: Lsn) -> bool {
+        waterline_types::fail_points::pause_if_enabled("layer_eviction");
         let view = self.get_view();
         if let Some((&table, _)) = view.resident_tables.iter().find(|(_, table)| table.layer.is_damaged()) {
             self.remove_resident_table(table);

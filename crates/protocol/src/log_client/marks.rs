@@ -36,7 +36,7 @@ impl LogClient {
         match self.call_node(self.directory.get_leader_index(), &*request, deadline).await {
             Err(error) if error.is_retryable() => {
                 request.is_first_attempt = false;
-                self.call_leader_with_timeout(&*request, deadline.saturating_duration_since(Instant::now())).await
+                self.call_leader_with_timeout(&*request, self.get_remaining_timeout(deadline, &error)).await
             }
             result => result,
         }

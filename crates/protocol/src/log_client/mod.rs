@@ -16,11 +16,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use waterline_types::{ErrorKind, NodeName, Record, Result, error};
+use waterline_types::{Error, ErrorKind, NodeName, Record, Result, error};
 
 pub use self::backup_heartbeat::BackupHeartbeat;
 pub use self::identity::{LogIdentity, list_bound_histories};
-use crate::log::{GetLogStatus, LogRequest, LogStatus, Submit, SubmitOnce, SubmitResponse};
+use crate::log::{DELAYED_WRITE_MESSAGE, GetLogStatus, LogRequest, LogStatus, Submit, SubmitOnce, SubmitResponse};
 use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};
 
@@ -194,10 +194,18 @@ impl LogClient {
         let (request, deadline) = (SubmitOnce(record), Instant::now() + self.retry_timeout);
         match self.call_node(self.directory.get_leader_index(), &request, deadline).await {
             Err(error) if error.is_retryable() => {
-                let (request, timeout) = (Submit(request.0), deadline.saturating_duration_since(Instant::now()));
+                let (request, timeout) = (Submit(request.0), self.get_remaining_timeout(deadline, &error));
                 (self.call_leader_with_timeout(&request, timeout).await, request.0)
             }
             result => (result, request.0),
+        }
+    }
+
+    /// Returns the timeout for the attempts that follow `error`.
+    fn get_remaining_timeout(&self, deadline: Instant, error: &Error) -> Duration {
+        match error.message == DELAYED_WRITE_MESSAGE {
+            true => self.retry_timeout,
+            false => deadline.saturating_duration_since(Instant::now()),
         }
     }
 
@@ -212,12 +220,17 @@ impl LogClient {
         request: &C,
         timeout: Duration,
     ) -> Result<C::Reply> {
-        let (directory, deadline) = (&self.directory, Instant::now() + timeout);
+        let (directory, mut deadline) = (&self.directory, Instant::now() + timeout);
         loop {
             let (first_index, node_count) = (directory.get_leader_index(), directory.iter_nodes().count());
             let mut causes = Vec::new();
             for index in (first_index..node_count).chain(0..first_index) {
                 match self.call_node(index, request, deadline).await {
+                    Err(error) if error.message == DELAYED_WRITE_MESSAGE => {
+                        deadline = Instant::now() + timeout.max(self.retry_timeout);
+                        causes.push(error);
+                        break;
+                    }
                     Err(error) if error.is_retryable() => causes.push(error),
                     result => {
                         if index != first_index {

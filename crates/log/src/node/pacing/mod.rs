@@ -35,7 +35,7 @@ const THROUGHPUT_SECONDS: f64 = 1.0;
 /// The shares of a disk's limit that pace short writes, that pace the start of bulk writes, and that bulk writes can reach.
 /// Above the first is the log that is tiered but not yet truncated.
 const SHORT_LIMIT_SHARE: f64 = 0.94;
-const BULK_START_SHARE: f64 = 0.7;
+pub(super) const BULK_START_SHARE: f64 = 0.7;
 pub(super) const BULK_LIMIT_SHARE: f64 = 0.9;
 /// Only the end of its transaction frees the space of an intent, so later intents are paced by the free space alone.
 const CONTINUATION_FILL_SECONDS: f64 = 4.0;
@@ -46,7 +46,9 @@ const STOPPED_MIN_RATE_SHARE: f64 = 0.04;
 const MAX_STOPPED_MIN_RATE: f64 = (3 << 20) as f64;
 /// Bulk writes get at least this share of the throughput of short ones, so that they do not starve.
 const BULK_SHARE: f64 = 0.125;
-/// More than an intent.
+/// The share of later intents once the log since the oldest one is long. That log grows until their transaction ends.
+const URGENT_BULK_SHARE: f64 = 1.0;
+/// More than an intent. A larger write leaves a debt.
 const MAX_SHARED_BYTES: f64 = (2 << 20) as f64;
 /// The maximum lag paces writes from this share of it.
 const PACED_LAG_SHARE: f64 = 0.25;
@@ -140,6 +142,8 @@ pub(super) struct Pacer {
     allowances: [Allowance; WriteClass::ALL.len()],
     /// For a bulk write whose class has none.
     shared_allowance: Allowance,
+    /// The log since the oldest undecided intent is too long to start more bulk writes on the shared allowance.
+    is_pin_long: bool,
     short_throughput: Throughput,
     shared_throughput: Throughput,
     /// The recent `record_bytes` and `stored_bytes`, and their last totals.
@@ -192,14 +196,13 @@ impl Pacer {
         self.allowances[WriteClass::BulkContinuation as usize].refill(continuation_rate - short_throughput);
 
         // When the watermark passes an intent, no log is freed until it passes the commit. The free space must last that long.
-        let is_pin_short =
-            observation.pinned_bytes as f64 * ratio < find_min(SHORT_LIMIT_SHARE, &|space| space.free_bytes) / 2.0;
-        let has_share = is_pin_short && !have_folds_stopped;
-        // It allows no debt, which would admit a large write at any rate above 0.
-        let bytes_per_second = short_throughput * BULK_SHARE;
+        let log_space = Space::for_disk(disks.last().expect("there is a disk"), SHORT_LIMIT_SHARE, &folds);
+        self.is_pin_long = observation.pinned_bytes as f64 * ratio >= log_space.free_bytes / 2.0;
+        // It must be saved first. Otherwise it would admit a large write at any rate above 0.
+        let bytes_per_second = short_throughput * if self.is_pin_long { URGENT_BULK_SHARE } else { BULK_SHARE };
         let byte_count = (self.shared_allowance.byte_count + bytes_per_second * TICK_SECONDS).min(MAX_SHARED_BYTES);
         self.shared_allowance =
-            if has_share { Allowance { bytes_per_second, byte_count } } else { Allowance::default() };
+            if have_folds_stopped { Allowance::default() } else { Allowance { bytes_per_second, byte_count } };
         self.short_throughput.decay();
         self.shared_throughput.decay();
     }
@@ -221,8 +224,9 @@ impl Pacer {
         self.allowances[class as usize].byte_count > 0.0
     }
 
-    pub fn has_shared_allowance(&self, byte_count: u64) -> bool {
-        self.shared_allowance.byte_count >= byte_count as f64
+    pub fn has_shared_allowance(&self, class: WriteClass, byte_count: u64) -> bool {
+        (class == WriteClass::BulkContinuation || !self.is_pin_long)
+            && self.shared_allowance.byte_count >= MAX_SHARED_BYTES.min(byte_count as f64)
     }
 
     pub fn charge_write(&mut self, class: WriteClass, byte_count: usize) {

@@ -217,8 +217,8 @@ fn maximum_lag_paces_writes_on_an_empty_disk() {
 }
 
 #[test]
-fn bulk_writes_on_a_full_disk_get_an_eighth_of_the_short_ones() {
-    const INTENT_BYTES: usize = 1 << 20;
+fn bulk_writes_on_a_full_disk_get_a_share_of_the_short_ones() {
+    const MIB: usize = 1 << 20;
     let disks = [DiskUsage { node: "node".into(), untiered_bytes: 91 << 24, limit_bytes: 100 << 24 }];
     let observation = Observation {
         disks: &disks,
@@ -229,14 +229,21 @@ fn bulk_writes_on_a_full_disk_get_an_eighth_of_the_short_ones() {
         have_folds_stopped: false,
         max_lag_seconds: None,
     };
-    for (short_bytes_per_tick, expected_count) in [(1, 0), (INTENT_BYTES / 100, 10)] {
+    for (class, write_bytes, pinned_bytes, short_bytes_per_tick, expected_count) in [
+        (WriteClass::BulkStart, MIB, 0, 1, 0),
+        (WriteClass::BulkStart, MIB, 0, MIB / 100, 10),
+        (WriteClass::BulkStart, 5 * MIB, 0, MIB / 100, 2),
+        (WriteClass::BulkStart, MIB, 50 << 24, MIB / 100, 0),
+        (WriteClass::BulkContinuation, MIB, 0, MIB / 100, 10),
+        (WriteClass::BulkContinuation, MIB, 50 << 24, MIB / 100, 83),
+    ] {
         let (mut pacer, mut intent_count) = (Pacer::default(), 0);
         for _ in 0..8400 {
-            pacer.update(&observation);
+            pacer.update(&Observation { pinned_bytes, ..observation });
             pacer.charge_write(WriteClass::Short, short_bytes_per_tick);
-            assert!(!pacer.has_own_allowance(WriteClass::BulkStart));
-            if pacer.has_shared_allowance(INTENT_BYTES as u64) {
-                pacer.charge_write(WriteClass::BulkStart, INTENT_BYTES);
+            assert!(!pacer.has_own_allowance(class));
+            if pacer.has_shared_allowance(class, write_bytes as u64) {
+                pacer.charge_write(class, write_bytes);
                 intent_count += 1;
             }
         }
