@@ -9,6 +9,7 @@ Each scenario ran once, on an unoptimized build and three cores of a machine wit
 | [A delayed write was refused while folds advanced](../bugs/delayed_write_is_refused.md) | Fixed. Behind four writers, with a log of 96 MiB, PUTs of 3 s and a retry timeout of 9 s, a transaction of 10 MB after one of 28 MB failed with 53100. Both now commit |
 | An intent behind a delayed one reached its own retry timeout, and failed with "no log leader answered" | Fixed with it |
 | [Turns sustained their own queue](../bugs/turns_sustain_their_queue.md) | Found by reading, and fixed |
+| A test expected the log to detect a dead transcoder, in 1.8 s, before a COPY of 50 MB had ended. That failed once | It now waits for the detection. Other tests cover a COPY that precedes it |
 | No test evicted a layer during an outage any more | The state is reachable, since an outage can start between a fold and its eviction. A fail point now orders them |
 
 ## What held

@@ -6,6 +6,8 @@ from contextlib import suppress
 import psycopg
 import pytest
 
+from harness import wait_until
+
 SCHEMA = """
     CREATE TABLE imports (id bigserial PRIMARY KEY, payload bytea);
     INSERT INTO imports (payload) VALUES ('')
@@ -52,8 +54,8 @@ def test_hot_rows_are_readable_after_a_copy_beyond_the_budget(small_cluster, pau
 @pytest.mark.timeout(300, func_only=True)
 def test_copy_beyond_the_budget_is_refused_without_a_transcoder(small_cluster):
     small_cluster.kill_node("transcoder-0")
+    wait_until(lambda: small_cluster.get_metrics("log-0")["waterline_log_tiering_stopped"], "the log's detection")
     with small_cluster.connect_postgres(options="-c statement_timeout=90s") as connection:
-        # The log admits these rows at a rate at which it first notices that the transcoder is gone.
         with pytest.raises(psycopg.errors.DiskFull, match="no transcoder is running"):
             copy_rows(connection, 50)
         connection.execute("INSERT INTO imports (payload) VALUES ('')")

@@ -163,6 +163,7 @@ pub(super) fn limit_open_intents(state: &ControlState, record: &Record, max_byte
 impl Admission {
     /// Called once per tick, before [`Self::update`]. Returns whether the report has lasted.
     pub fn confirm_tiering_stop(&mut self, is_reported: bool) -> bool {
+        metrics::gauge!("waterline_log_tiering_stopped").set(f64::from(is_reported));
         self.stop_ticks = if is_reported { self.stop_ticks + 1 } else { 0 };
         self.stop_ticks > MIN_STOP_TICKS
     }
