@@ -7,6 +7,7 @@ Each scenario ran once, on an unoptimized build and three cores of a machine wit
 | Finding | Result |
 |---|---|
 | [A delayed write was refused while folds advanced](../bugs/delayed_write_is_refused.md) | Fixed. Behind four writers, with a log of 96 MiB, PUTs of 3 s and a retry timeout of 9 s, a transaction of 10 MB after one of 28 MB failed with 53100. Both now commit |
+| The first version of that fix extended every wait until folds were reported as stopped | In an outage of the store a commit then waited for about 90 s. A fold that takes 20 s and eight times as long as the recent ones now ends the extensions |
 | An intent behind a delayed one reached its own retry timeout, and failed with "no log leader answered" | Fixed with it |
 | [Turns sustained their own queue](../bugs/turns_sustain_their_queue.md) | Found by reading, and fixed |
 | A test expected the log to detect a dead transcoder, in 1.8 s, before a COPY of 50 MB had ended. That failed once | It now waits for the detection. Other tests cover a COPY that precedes it |
@@ -27,5 +28,6 @@ Each scenario ran once, on an unoptimized build and three cores of a machine wit
 - **The fall from 266 to 69 a second** was not reproduced. The rule cannot give it: the rate is at least 80% of the last second's throughput unless a disk would fill in 2 s, and the log had over 20 MiB free.
   But the allowance is refilled by ticks, which a leader without CPU skips, and it accumulates for only 0.1 s. So a shortage of CPU is the likely cause.
 - **A large commit on a full log slows short ones**, since no log is freed until the watermark passes it. In the scenario above they fell from 54 to 9 a second over 8 s, and before the fix to 0 for 3 s.
+- So a write still fails if it waits for 20 s for a fold that is that late, such as the first fold of a very large transaction. The transcoder would have to report its progress.
 - A load that is sent as column files still fails if one fold takes longer than `retry_timeout_ms`, as [documented](../../docs/guide/loading.md).
 - A large transaction fails if it and the short ones since its first intent fill the log.

@@ -1,4 +1,4 @@
-"""While a fold is in progress, a delayed commit or intent waits beyond `retry_timeout_ms` and gets no error."""
+"""While a slow fold is in progress, a delayed commit or intent waits beyond `retry_timeout_ms` and gets no error."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import wait_until
 
 SETTINGS = {"settings.fold_interval_ms": 200, "settings.retry_timeout_ms": 6000}
+# After such a fold, the next one may take eight times as long before it counts as late.
+SLOW_FOLD_SECONDS = 12
 ROW_BYTES = 100_000
 # A log of 32 MiB has room for the intents of one such transaction, but not of two.
 LARGE_ROW_COUNT = 125
@@ -20,8 +22,13 @@ def insert_rows(cluster, row_count):
 def start_paused_fold(fail_points, start_cluster, settings, row_count):
     cluster = start_cluster({**SETTINGS, **settings}, log_nodes=1, page_servers=1, computes=1)
     cluster.query("CREATE TABLE events (id bigserial PRIMARY KEY, payload bytea)")
+    cluster.tier()
+    fail_points.enable_point("fold_publication")
     # A large transaction on an empty table would send column files instead of intents.
     insert_rows(cluster, 1)
+    fail_points.wait_for_pause("fold_publication")
+    wait_until(lambda: (cluster.get_status()["analytics_lag_seconds"] or 0) >= SLOW_FOLD_SECONDS, "a slow fold")
+    fail_points.resume_thread("fold_publication")
     cluster.tier()
     fail_points.enable_point("fold_publication")
     insert_rows(cluster, row_count)

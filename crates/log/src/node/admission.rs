@@ -227,6 +227,11 @@ impl Admission {
         self.can_extend_delay
     }
 
+    /// Follows an update. A transcoder may report an outage of the object store only after 90 s, so a late fold counts as one here.
+    pub fn stop_extending_delays(&mut self) {
+        self.can_extend_delay = false;
+    }
+
     /// Returns the delay after which a waiting write leaves its queue.
     pub fn get_max_delay_ticks(&self) -> u64 {
         // An overloaded leader skips ticks, and must still reply before the sender's timeout.

@@ -167,7 +167,12 @@ impl FoldMeter {
     /// Whether the fold in progress is so late that the transcoder must be hung.
     pub fn is_fold_overdue(&self) -> bool {
         const MIN_TIMEOUT_SECONDS: f64 = 300.0;
+        self.is_fold_late(MIN_TIMEOUT_SECONDS)
+    }
+
+    /// Whether the fold in progress has taken over `min_seconds`, and far longer than the recent ones.
+    pub fn is_fold_late(&self, min_seconds: f64) -> bool {
         const TIMEOUT_FOLD_COUNT: f64 = 8.0;
-        self.get_elapsed_seconds() > MIN_TIMEOUT_SECONDS.max(TIMEOUT_FOLD_COUNT * self.max_seconds)
+        self.get_elapsed_seconds() > min_seconds.max(TIMEOUT_FOLD_COUNT * self.max_seconds)
     }
 }
