@@ -351,3 +351,49 @@ def test_ranges_stay_exact_across_gaps_in_the_change_stream(start_cluster) -> No
             # The log may have fenced the paused node, which then ends its connections.
             wait_until(check_new_connection, "compute-1 to serve reads", ignored_errors=(psycopg.OperationalError,))
             cluster.restart_node(leader)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    ["id BETWEEN 0 AND 300", "id = ANY(ARRAY(SELECT generate_series(0, 198)))", "owner_id < 20"],
+    ids=["cached_range", "key_list", "index"],
+)
+def test_open_scan_continues_at_the_validated_position(table: Table, condition: str) -> None:
+    """The speculation's position precedes the update, because an idle node's cache is behind the log. The filter
+    lowers the estimated row count, so the scan needs several batches."""
+    table.writer.execute(f"""
+        CREATE FUNCTION read_past_total() RETURNS int LANGUAGE plpgsql
+        SET waterline.read_lsn = {table.cluster.get_current_lsn()}
+        AS $$ BEGIN RETURN (SELECT total FROM items WHERE id = 198); END $$;
+        CREATE FUNCTION read_totals() RETURNS int[] LANGUAGE plpgsql AS $$
+        DECLARE
+            item_cursor CURSOR FOR SELECT id, total FROM items WHERE {condition} AND id + 0 = id;
+            item record;
+            past_total int;
+        BEGIN
+            OPEN item_cursor;
+            FETCH item_cursor INTO item;
+            past_total := read_past_total();
+            WHILE item.id <> 198 LOOP FETCH item_cursor INTO item; END LOOP;
+            RETURN ARRAY[past_total, item.total];
+        END $$""")
+    table.wait_for_subscription(RANGE_QUERY)
+    for total in range(8):
+        table.reader.execute("SELECT read_totals()")
+        table.reader.execute("SELECT * FROM items WHERE id BETWEEN 0 AND 100")
+        table.writer.execute("UPDATE items SET total = %s WHERE id = 198", [total])
+        assert table.reader.execute("SELECT read_totals()").fetchall() == [([99, total],)]
+
+
+def test_delete_of_a_parent_cascades_to_a_child_outside_the_cached_range(table: Table) -> None:
+    """The child's insert leaves the parent's row unchanged, so only the validation of the empty range finds it."""
+    table.writer.execute("""
+        CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES items ON DELETE CASCADE);
+        CREATE INDEX ON children (parent_id)""")
+    table.wait_for_subscription(INDEX_QUERY)
+    for parent_id in range(0, 40, 2):
+        table.reader.execute("SELECT * FROM items WHERE id = %s", [parent_id])
+        table.reader.execute("SELECT * FROM children WHERE parent_id = %s", [parent_id])
+        table.writer.execute("INSERT INTO children VALUES (%s, %s)", [parent_id, parent_id])
+        table.reader.execute("DELETE FROM items WHERE id = %s", [parent_id])
+    assert table.writer.execute("SELECT * FROM children").fetchall() == []

@@ -94,6 +94,8 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
     discard_time_ns: 0,
 }));
 
+static LAST_VALIDATED_LSN: BackendLocal<Cell<Lsn>> = BackendLocal::new(Cell::new(Lsn::ZERO));
+
 /// The number of queries that are running inside one another. The executor's hooks set it.
 pub static QUERY_DEPTH: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
 
@@ -269,6 +271,14 @@ fn end_speculation() {
     prepare_side_effect(SideEffect::Unrepeatable);
     let validated_lsn = transaction::with_active(|transaction| transaction.take_validated_lsn()).unwrap_or_default();
     epochs::raise_positions(validated_lsn);
+    LAST_VALIDATED_LSN.set(validated_lsn.max(LAST_VALIDATED_LSN.get()));
+}
+
+/// Returns the highest position to which the snapshots of a speculation were moved. If it increases, a copy of a snapshot that
+/// was resolved earlier must be raised to it too.
+#[inline]
+pub fn get_last_validated_lsn() -> Lsn {
+    LAST_VALIDATED_LSN.get()
 }
 
 fn get_history_lsn() -> Option<Lsn> {

@@ -136,13 +136,13 @@ impl SlotScan {
     ) -> Pass {
         let hints = slot::as_row_slot(slot).map_or_else(ScanHints::default, |slot| slot.hints);
         let mut keys = if hints.can_reverse { self.keys.clone() } else { std::mem::take(&mut self.keys) };
-        let previous_snapshot = self.pass.take().map(|previous_pass| {
+        let previous_snapshot = self.pass.take().map(|mut previous_pass| {
             assert!(
                 previous_pass.can_be_replaced(),
                 "the executor reverses only the scans that it declared reversible"
             );
             previous_pass.current_key.iter().for_each(|key| keys.advance_past(key, direction));
-            previous_pass.reader.snapshot
+            previous_pass.reader.refresh_snapshot()
         });
         let is_projected = (!hints.read_only_node.is_null() || hints.locking.is_some())
             && !keys.are_points
@@ -177,10 +177,11 @@ impl SlotScan {
         let lookahead = hints.locking.filter(|_| is_bulk).and_then(|locking| Lookahead::new(hints.node, locking));
         let mut reader = RowReader::new(self.layout.id, self.index.clone(), keys, Snapshot::at(Lsn::ZERO), options);
         reader.read_columns = hints.read_columns.unwrap_or(ColumnMask::ALL);
-        reader.snapshot = previous_snapshot.unwrap_or_else(|| {
+        let resolved_snapshot = previous_snapshot.unwrap_or_else(|| {
             snapshot::prefetch_first_read(snapshot, reader.get_scanned_columns(), || reader.predict_first_read());
             snapshot::resolve_for_storage(table, self.layout.id, snapshot)
         });
+        reader.set_snapshot(resolved_snapshot);
         if let Some(index) = &self.index {
             let index = relation::open_relation(index.oid);
             snapshot::check_existence(index.as_ptr(), reader.snapshot.lsn);
