@@ -27,4 +27,4 @@ The cases marked * also ran with `injected_delay_ms = 10`.
 
 `test_ranges_stay_exact_across_gaps_in_the_change_stream` had taken 53 to 87 s in four concurrent runs. Seven runs of its steps, beside one other cluster, took 11 to 13 s each.
 Half of that was the cluster's start, and no statement took more than about a second. Under the faults above, only the clients of the paused node waited more than 1.5 s, and at most
-1 s longer than the pause. No hang was found. The four concurrent runs were not repeated, so their cause is not known.
+1 s longer than the pause. The test itself took 7 s with an unoptimized build. No hang was found. The four concurrent runs were not repeated, so their cause is not known.
