@@ -23,7 +23,8 @@ each_update = pytest.mark.parametrize("update", [INCREMENT, REPLACEMENT], ids=["
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster: Callable[..., Cluster]) -> Cluster:
-    return start_shared_cluster({"settings.injected_delay_ms": 2}, computes=2)
+    # A new leader fences a session that is silent for a fifth of the timeout, which a slow machine must not cause.
+    return start_shared_cluster({"settings.injected_delay_ms": 2, "settings.session_timeout_ms": 60_000}, computes=2)
 
 
 @pytest.fixture
@@ -114,6 +115,35 @@ def test_ended_block_leaves_no_mark(sessions: list[Session], end: str) -> None:
     sessions[1].run_checked("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE")
     sessions[1].run_checked(end)
     run_until_lock_free(sessions[0], INCREMENT)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SAVEPOINT attempt; SELECT FROM accounts WHERE id = 1 FOR UPDATE; ROLLBACK TO attempt",
+        "SAVEPOINT attempt; LOCK accounts IN SHARE MODE; ROLLBACK TO attempt",
+    ],
+    ids=["row", "table"],
+)
+def test_increment_stops_waiting_for_a_mark_without_a_lock(
+    cluster: Cluster, sessions: list[Session], statement: str
+) -> None:
+    updater, marker = sessions[:2]
+    run_until_lock_free(updater, INCREMENT)
+    marker.run_checked(f"BEGIN; {statement}")
+
+    def count_mark_timeouts() -> float:
+        metrics = map(cluster.get_metrics, cluster.get_node_names("log"))
+        return sum(each.get("waterline_log_mark_timeouts_total", 0) for each in metrics)
+
+    def try_increment() -> bool:
+        """The first submission waits, and the second does not. A slow probe of the owner adds more."""
+        old_balance, old_count = read_balance(updater), count_mark_timeouts()
+        assert updater.run(INCREMENT.format(1)) == "UPDATE 1"
+        assert read_balance(updater) == old_balance + 1
+        return count_mark_timeouts() - old_count == 2
+
+    wait_until(try_increment, "an increment with two refused submissions")
 
 
 def test_increment_passes_a_key_share_lock(sessions: list[Session]) -> None:

@@ -137,6 +137,7 @@ impl Server {
 
     /// Publishes that the store holds the log through `lsn`, together with the lock releases up to there.
     pub fn publish_applied_lsn(self: &Arc<Self>, lsn: Lsn, release_locks: impl FnOnce(&mut Locks)) {
+        waterline_types::fail_points::pause_if_enabled("applied_lsn_publication");
         let (completions, previous_lsn) = {
             let mut locks = self.locks.lock();
             let previous_lsn = Lsn(self.applied_lsn.fetch_max(lsn.0, Ordering::SeqCst));
@@ -279,6 +280,9 @@ impl Server {
             Ok(grant) => grant,
             Err(error) => return responder.send(Err(error)),
         };
+        if grant.predecessor.is_some() {
+            waterline_types::fail_points::pause_if_enabled("hand_over_reply");
+        }
         let (applied_lsn, view) = (self.get_applied_lsn(), self.store.get_view());
         // Replay and eviction may have advanced between the two loads.
         let applied_lsn = applied_lsn.max(view.get_evicted_lsn());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waterline_client::{Channel, Client, LockMode, Snapshot, Transaction, WaitPolicy};
+use waterline_protocol::marks::Verdict;
 use waterline_types::increment::ColumnChange;
 use waterline_types::{ColumnMask, ErrorKind, Lsn, Result, RowBuilder, RowReader, Value};
 
@@ -75,7 +76,12 @@ async fn every_version_is_the_sum_of_the_commits_before_it() {
                     0 => begin_exclusive_update(&client, delta).await,
                     _ => begin_increment(&client, delta, LONG_TIMEOUT),
                 };
-                commits.push((transaction.commit(schema_lsn).await.unwrap().unwrap(), delta));
+                let mut result = transaction.commit(schema_lsn).await;
+                // On a slow machine the wait for a holder expires. A gateway then runs the batch again with a lock.
+                if result.as_ref().is_err_and(|error| Verdict::from_error(error) == Some(Verdict::RowMarked)) {
+                    result = begin_exclusive_update(&client, delta).await.commit(schema_lsn).await;
+                }
+                commits.push((result.unwrap().unwrap(), delta));
             }
             commits
         });

@@ -20,7 +20,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tokio::time::Instant;
 use waterline_protocol::marks::{Conditions, MAX_MARK_WAIT_MS, SubmitConditional, Verdict};
-use waterline_protocol::page::LockMode;
+use waterline_protocol::page::{LockMode, LockTarget};
 use waterline_transaction::row_cache::Conflict;
 use waterline_types::increment::Increment;
 use waterline_types::validation_set::{CachedRead, CachedReads};
@@ -28,8 +28,8 @@ use waterline_types::{ColumnMask, Commit, Error, Lsn, Result, WriteBatch, error}
 
 use super::marks::build_row_lock;
 use super::{Channel, OpenTransaction};
-use crate::Client;
 use crate::request::{DeferredIncrement, DeferredLock, Validation, is_marked_table};
+use crate::{Client, WaitPolicy};
 
 /// An increment that has waited this long runs again with an exclusive lock, and only that wait is listed. A waiting commit
 /// gets its turn whenever a holder ends, so this is about the time behind one holder.
@@ -151,6 +151,22 @@ pub(super) async fn refresh_old_bases(client: &Client, commit: &mut Commit) -> R
     Ok(())
 }
 
+/// Returns whether their owners have confirmed that no transaction locks a row that `commit` increments.
+async fn are_increments_unlocked(client: &Client, commit: &Commit) -> Result<bool> {
+    let build_probe = |increment: &Increment| {
+        let write = increment.get_write(&commit.writes)?;
+        let key = commit.writes.as_bytes().slice_ref(write.key);
+        Ok(LockTarget { table: write.table, key, mode: LockMode::HolderProbe, returns_row: false })
+    };
+    let increments = commit.validation_set.iter().flat_map(|validation_set| &validation_set.increments);
+    let probes = increments.map(build_probe).collect::<Result<Vec<_>>>()?;
+    // A transaction that has made a lock request cannot restart, so the probes get their own.
+    let mut channel = Channel::new(client.clone(), client.0.runtime.clone());
+    let call = channel.get_or_begin_transaction().1.create_lock_call(client, 1, &probes);
+    let timeout = Duration::from_millis(MAX_MARK_WAIT_MS.into());
+    Ok(matches!(tokio::time::timeout(timeout, call.request_grant(&probes, WaitPolicy::NoWait)).await, Ok(Ok(_))))
+}
+
 impl OpenTransaction {
     /// Returns why the leader has aborted the commit, if its writes are still valid and it has lost nothing with the abort. The
     /// transaction then continues under its slot's next id.
@@ -181,6 +197,9 @@ impl Channel {
             transaction.lock_free.base_read_count += 1;
             let lsn = client.fetch_read_position().await?.lsn;
             read_increment_bases(client, &mut request.commit, lsn, lsn).await?;
+        } else if are_increments_unlocked(client, &request.commit).await? {
+            // A mark outlasts a rollback to a savepoint, and covers skipped rows and hash collisions. Only a lock is worth a wait.
+            transaction.lock_free.wait_deadline = None;
         }
         Ok(())
     }
