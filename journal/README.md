@@ -6,9 +6,11 @@
 - [The backend's CPU time](decisions/backend-cpu.md)
 - [The backend pool, and speculation at the protocol](decisions/backend-pool.md)
 - [Fewer waits in the backend](decisions/backend-waits.md)
+- [Backpressure](decisions/backpressure.md)
 - [The baseline](decisions/baseline.md)
 - [Batching in the log and the page servers](decisions/batching.md)
 - [Round trips of a transaction block](decisions/block-round-trips.md)
+- [Branches](decisions/branches.md)
 - [Bulk jobs: loads that exceed the log](decisions/bulk-jobs.md)
 - [Bulk writes](decisions/bulk-writes.md)
 - [One position per query through a stateless catalog](decisions/catalog-positions.md)
@@ -19,6 +21,7 @@
 - [Diagnosis across nodes](decisions/cluster-diagnosis.md)
 - [Toward 200,000 a second on separate machines](decisions/cluster-runs.md)
 - [Format 4: a cluster version, timestamps and attachments](decisions/cluster-version.md)
+- [Cold reads wait without a backend](decisions/cold-waits.md)
 - [Waterline's own index inside Parquet files](decisions/column-file-index.md)
 - [Validation at the log leader, by column](decisions/column-validation.md)
 - [Commit blocks](decisions/commit-blocks.md)
@@ -45,6 +48,7 @@
 - [Checking the promises from outside](decisions/fault-test.md)
 - [Random faults beside DDL](decisions/faults-beside-ddl.md)
 - [The first runs on separate machines](decisions/first-cluster-runs.md)
+- [The first run at full size](decisions/first-run-at-full-size.md)
 - [The fold's speed and memory](decisions/fold-speed-and-memory.md)
 - [Fencing and garbage collection without clocks](decisions/garbage-collection.md)
 - [Reads by key in the gateway](decisions/gateway-reads.md)
@@ -54,6 +58,7 @@
 - [Values that Iceberg cannot hold](decisions/iceberg-values.md)
 - [Old and empty disks](decisions/incarnations.md)
 - [A convoy of expired increments](decisions/increment-convoy.md)
+- [Incremental reports](decisions/incremental-reports.md)
 - [Transaction blocks and short batches on the backend pool](decisions/interactive-transactions.md)
 - [Tests that failed now and then](decisions/intermittent-test-failures.md)
 - [GIN and hash indexes](decisions/inverted-indexes.md)
@@ -66,9 +71,13 @@
 - [Packets and bytes at the log leader](decisions/leader-packets.md)
 - [Other libraries' calls are redirected in the server's symbol table](decisions/library-calls.md)
 - [Live migration](decisions/live-migration.md)
+- [Loading resident tables](decisions/loading-resident-tables.md)
 - [Our own storage under `s3s`](decisions/local-object-store.md)
+- [Locating replaced rows, and the fold at 300,000 transactions a second](decisions/locating-replaced-rows.md)
 - [The lock convoy](decisions/lock-convoy.md)
 - [Lock escalation](decisions/lock-escalation.md)
+- [Lock-free commits on compute nodes](decisions/lock-free-commits-on-compute-nodes.md)
+- [Lock-free commits at the log leader](decisions/lock-free-commits.md)
 - [Lock recovery](decisions/lock-recovery.md)
 - [Bytes and latency on the log's path](decisions/log-bytes.md)
 - [The log's commit path](decisions/log-commit-path.md)
@@ -94,11 +103,13 @@
 - [Which of DataFusion's rules the query server uses](decisions/query-rules.md)
 - [Races in the regression tests](decisions/races-in-regression-tests.md)
 - [Races in the cluster tests](decisions/races-in-tests.md)
+- [Key ranges in the row cache](decisions/range-replica.md)
 - [Removing the caveats that described wrong results](decisions/remaining-caveats.md)
 - [Keeping reports away from the orders](decisions/report-isolation.md)
 - [Crates, layers and areas](decisions/repository-layout.md)
 - [Statements that made a request for each row](decisions/requests-per-row.md)
 - [Restoring to a time, and the speed of the copy](decisions/restore-to-a-time.md)
+- [Review of pacing, cold waits and the untiered share](decisions/review-of-backpressure.md)
 - [Review of the fast paths of transaction blocks](decisions/review-of-block-round-trips.md)
 - [Review of bulk jobs](decisions/review-of-bulk-jobs.md)
 - [Review of the catalog's S3 endpoint](decisions/review-of-catalog-endpoint.md)
@@ -108,20 +119,27 @@
 - [Review of detached blocks](decisions/review-of-detached-blocks.md)
 - [Review of library calls, unique workers, database rules and the purge of children](decisions/review-of-extensions.md)
 - [Review of gateway reads](decisions/review-of-gateway-reads.md)
+- [Review of incremental reports](decisions/review-of-incremental-reports.md)
 - [Review of GIN and hash indexes](decisions/review-of-inverted-indexes.md)
 - [Review of live migration](decisions/review-of-live-migration.md)
+- [Review of the row locator and the load of resident tables](decisions/review-of-locator-and-resident-load.md)
+- [Review of lock-free commits on compute nodes](decisions/review-of-lock-free-commits-on-compute-nodes.md)
 - [Review of lock recovery and the standby log node](decisions/review-of-lock-recovery.md)
+- [Review of the log's half of lock-free commits](decisions/review-of-marks.md)
 - [Review of offloading](decisions/review-of-offloading.md)
 - [Review of online index builds](decisions/review-of-online-index-builds.md)
 - [Review of the query server's joins and caches](decisions/review-of-query-joins-and-caches.md)
+- [Review of the range cache](decisions/review-of-range-replica.md)
 - [Review of the wider offload, the change cache and the report queues](decisions/review-of-reports.md)
 - [Review of restated analytics tests and rewritten fault tests](decisions/review-of-restated-tests.md)
 - [Review of restores to a time, diagnosis across nodes and the probe of compute nodes](decisions/review-of-restore-and-diagnosis.md)
 - [Review of credential rotation, column compression, admission and increment waits](decisions/review-of-rotation-and-log-columns.md)
+- [Review of row blocks](decisions/review-of-row-blocks.md)
 - [Review of session-ending errors, the attempt's state and shared plans](decisions/review-of-sessions.md)
 - [Review of the statement cache and of the newly batched locks](decisions/review-of-statement-cache.md)
 - [Review of the store's nodes, throttling and compaction rules](decisions/review-of-store-nodes.md)
 - [Review of the changes for tail latency](decisions/review-of-tail-latency.md)
+- [Review of undo and branches](decisions/review-of-undo.md)
 - [Independent test of notifications, and of four fixes of wrong answers](decisions/review-of-waits-and-notifications.md)
 - [Review of the tests that the member registry and format 4 changed](decisions/review-restore-and-format-4.md)
 - [The roofline of the storage roles](decisions/roofline.md)
@@ -147,8 +165,10 @@
 - [Getting PostgreSQL and the test tools onto a fresh machine](decisions/tools-and-archive.md)
 - [Log entries by column](decisions/transposed-entries.md)
 - [The main job on 200 million orders](decisions/two-hundred-million-orders.md)
+- [Undo by time, and a day of history](decisions/undo-by-time.md)
 - [A library's background workers run on one node, fenced by a row](decisions/unique-workers.md)
 - [Unreleased work](decisions/unreleased-work.md)
+- [A share of the page server's disk for untiered data](decisions/untiered-share.md)
 - [What a statement sees after a wait](decisions/visibility-after-waits.md)
 - [Wait epochs](decisions/wait-epochs.md)
 - [Waits and deadlocks across nodes](decisions/waits-and-deadlocks.md)
@@ -190,6 +210,8 @@
 - [batched_duplicate_ignores_updater](bugs/batched_duplicate_ignores_updater.md)
 - [batched_insert_hides_serialization_failure](bugs/batched_insert_hides_serialization_failure.md)
 - [block_rows_have_wrong_ctid_order](bugs/block_rows_have_wrong_ctid_order.md)
+- [`branch delete --config` destroyed a running branch](bugs/branch_delete_ignores_running_branch.md)
+- [A branch kept its position readable in the parent](bugs/branch_pin_exposes_parent_position.md)
 - [build_without_files_retains_deleted_rows](bugs/build_without_files_retains_deleted_rows.md)
 - [bulk_commit_waits_without_timeout](bugs/bulk_commit_waits_without_timeout.md)
 - [bulk_do_nothing_locks_skipped_rows](bugs/bulk_do_nothing_locks_skipped_rows.md)
@@ -271,6 +293,7 @@
 - [A concurrent index build blocks the writers of a third node](bugs/concurrent_build_blocks_third_node.md)
 - [A concurrent index build ignores lock_timeout while it waits for a row](bugs/concurrent_build_ignores_lock_timeout.md)
 - [CREATE DATABASE on two nodes at once restarted a node](bugs/concurrent_database_creation_restarts_node.md)
+- [concurrent_deltas_exceed_memory_budget](bugs/concurrent_deltas_exceed_memory_budget.md)
 - [REINDEX CONCURRENTLY read the catalog before its lock](bugs/concurrent_reindex_checks_before_lock.md)
 - [REINDEX CONCURRENTLY failed a running ON CONFLICT](bugs/concurrent_reindex_fails_running_insert.md)
 - [REINDEX CONCURRENTLY accepted invalid options](bugs/concurrent_reindex_ignores_options.md)
@@ -340,12 +363,14 @@
 - [deadlock_after_adding_page_server](bugs/deadlock_after_adding_page_server.md)
 - [deadlock_outlasts_page_server_partition](bugs/deadlock_outlasts_page_server_partition.md)
 - [debug_notices_reach_other_session](bugs/debug_notices_reach_other_session.md)
+- [dedicated_cancel_precedes_catalog_check](bugs/dedicated_cancel_precedes_catalog_check.md)
 - [dedicated_listener_stalls_after_flush](bugs/dedicated_listener_stalls_after_flush.md)
 - [dedicated_refusal_ends_at_full_window](bugs/dedicated_refusal_ends_at_full_window.md)
 - [default_update_crashes_node](bugs/default_update_crashes_node.md)
 - [INSERTs of one row deadlocked under a deferrable unique constraint](bugs/deferrable_insert_false_deadlock.md)
 - [ADD UNIQUE USING INDEX ... DEFERRABLE corrupted the index](bugs/deferrable_using_index.md)
 - [A deferred unique constraint waited at the write](bugs/deferred_unique_waits_early.md)
+- [delayed_write_is_refused](bugs/delayed_write_is_refused.md)
 - [denied_tagging_stops_tiering](bugs/denied_tagging_stops_tiering.md)
 - [Analytics included a partition whose detach was pending](bugs/detach_pending.md)
 - [detached_block_drops_completed_portal](bugs/detached_block_drops_completed_portal.md)
@@ -383,6 +408,7 @@
 - [emptied_promoted_standby_is_healthy](bugs/emptied_promoted_standby_is_healthy.md)
 - [emptied_table_stalls_migration](bugs/emptied_table_stalls_migration.md)
 - [`status` listed no problem for a bucket that had lost its objects](bugs/empty_bucket_is_healthy.md)
+- [Ending the history reported erased rows as deleted while files held them](bugs/end_of_history_misses_holders.md)
 - [ended_claims_block_other_nodes](bugs/ended_claims_block_other_nodes.md)
 - [ended_scans_retain_disk_budget](bugs/ended_scans_retain_disk_budget.md)
 - [ended_speculation_overflows_row_queue](bugs/ended_speculation_overflows_row_queue.md)
@@ -454,6 +480,7 @@
 - [Grouping and sort keys were dropped above a join with a grouped subquery](bugs/groups_after_join_with_aggregate.md)
 - [A hand-over failed the advisory locks of a session that had lost none](bugs/hand_over_breaks_advisory_session.md)
 - [hand_over_fails_waiting_insert](bugs/hand_over_fails_waiting_insert.md)
+- [hand_over_loses_increment](bugs/hand_over_loses_increment.md)
 - [hand_over_repeats_waiter](bugs/hand_over_repeats_waiter.md)
 - [handed_over_node_is_no_successor](bugs/handed_over_node_is_no_successor.md)
 - [handler_fails_committed_call](bugs/handler_fails_committed_call.md)
@@ -467,6 +494,7 @@
 - [identical_retry_ends_session](bugs/identical_retry_ends_session.md)
 - [COPY with an identity column refused tableoid in its condition](bugs/identity_copy_refuses_tableoid.md)
 - [idle_session_stays_in_stream](bugs/idle_session_stays_in_stream.md)
+- [idle_transcoder_keeps_purged_keys](bugs/idle_transcoder_keeps_purged_keys.md)
 - [A function saw a commit that happened during its statement's wait for a row](bugs/immutable_function_reads_after_row_wait.md)
 - [implicit_enum_cast_changes_comparison](bugs/implicit_enum_cast_changes_comparison.md)
 - [nextval was out of order under an implicit lock](bugs/implicit_lock_keeps_sequence_range.md)
@@ -474,6 +502,7 @@
 - [increment_as_mutex_deadlocks](bugs/increment_as_mutex_deadlocks.md)
 - [increment_convoy](bugs/increment_convoy.md)
 - [`nextval` and `clock_timestamp` fell beside an increment](bugs/increment_regresses_version.md)
+- [increment_waits_for_mark_without_lock](bugs/increment_waits_for_mark_without_lock.md)
 - [A change of a row type by a cascade deadlocked with a writer](bugs/indirect_type_change_deadlocks.md)
 - [information_schema_write_is_lost](bugs/information_schema_write_is_lost.md)
 - [inlined_literal_skips_domain_check](bugs/inlined_literal_skips_domain_check.md)
@@ -484,6 +513,8 @@
 - [An INSERT in a function waited under its caller's `lock_timeout`](bugs/insert_uses_lock_timeout_of_caller.md)
 - [An intermediate authority cut the compute nodes apart](bugs/intermediate_authority_skips_nodes.md)
 - [An interrupted and repeated copy claimed positions that it did not have](bugs/interrupted_copy_claims_history.md)
+- [interrupted_load_blocks_purge](bugs/interrupted_load_blocks_purge.md)
+- [interrupted_load_prevents_transfer](bugs/interrupted_load_prevents_transfer.md)
 - [invalid_file_keeps_revoked_token](bugs/invalid_file_keeps_revoked_token.md)
 - [invalid_file_misjudges_tokens](bugs/invalid_file_misjudges_tokens.md)
 - [invalid_file_revives_old_credentials](bugs/invalid_file_revives_old_credentials.md)
@@ -503,6 +534,7 @@
 - [A very large row exceeds `memory_budget` (reduced, still open)](bugs/large_row_exceeds_memory_budget.md)
 - [large_row_on_full_followers](bugs/large_row_on_full_followers.md)
 - [lastval ignored an added identity column](bugs/lastval_misses_added_identity.md)
+- [late_fold_refuses_writes](bugs/late_fold_refuses_writes.md)
 - [late_lock_request_leaks_row_lock](bugs/late_lock_request_leaks_row_lock.md)
 - [A late copy of `pin release` deleted the next pin of that name](bugs/late_pin_release_drops_new_pin.md)
 - [late_release_frees_relocked_row](bugs/late_release_frees_relocked_row.md)
@@ -663,11 +695,13 @@
 - [once_full_log_node_invalidates_slot](bugs/once_full_log_node_invalidates_slot.md)
 - [open_blocks_exhaust_backends](bugs/open_blocks_exhaust_backends.md)
 - [open_claims](bugs/open_claims.md)
+- [open_scan_reads_at_speculative_position](bugs/open_scan_reads_at_speculative_position.md)
 - [An old snapshot reads a resident table from the object store](bugs/open_snapshot_reads_resident_table_cold.md)
 - [A sort above a join was omitted](bugs/order_after_join_of_ordered_inputs.md)
 - [A compute node that was killed during its start failed the next start](bugs/orphan_fails_compute_restart.md)
 - [other_parameters_replace_refused_set](bugs/other_parameters_replace_refused_set.md)
 - [Rows of another session's temporary table were published](bugs/other_sessions_temporary_rows_are_published.md)
+- [outage_evicts_hot_rows](bugs/outage_evicts_hot_rows.md)
 - [outer_snapshot_follows_inner](bugs/outer_snapshot_follows_inner.md)
 - [A stalled restore broke its finished rerun](bugs/overlapping_copy_breaks_restore.md)
 - [Two overlapping `pin create` commands with one name both succeeded](bugs/overlapping_pin_create_replaces_pin.md)
@@ -685,6 +719,8 @@
 - [Other nodes reported a row wait before the waiter's own node](bugs/own_node_reports_row_wait_late.md)
 - [owner_name_spoofs_dump_header](bugs/owner_name_spoofs_dump_header.md)
 - [owner_regains_shard](bugs/owner_regains_shard.md)
+- [paced_hand_over_aborts_successors](bugs/paced_hand_over_aborts_successors.md)
+- [paced_increments_starve](bugs/paced_increments_starve.md)
 - [A parallel dump outlived its table locks](bugs/parallel_dump_survives_lost_locks.md)
 - [A parallel plan ignored a function's waterline.read_lsn](bugs/parallel_plan_ignores_function_read_lsn.md)
 - [A parameter on the left of BETWEEN had two types](bugs/parameter_in_between_has_two_types.md)
@@ -724,6 +760,7 @@
 - [The check of Polars' UUID comparisons missed some, and panicked](bugs/polars_uuid_check_misses_having.md)
 - [Polars misses a `uuid` that a filter gives as text](bugs/polars_uuid_filter_misses_rows.md)
 - [pool_starvation](bugs/pool_starvation.md)
+- [A connection option `read_time=now` gave a stale answer](bugs/pooled_backend_keeps_relative_read_time.md)
 - [pooling_option_hangs_dedicated_session](bugs/pooling_option_hangs_dedicated_session.md)
 - [`postgres_settings` applied to a node's bootstrap script](bugs/postgres_settings_break_bootstrap.md)
 - [postponed_error_drops_cte_row](bugs/postponed_error_drops_cte_row.md)
@@ -761,6 +798,7 @@
 - [The query server and PostgreSQL had different time zone databases](bugs/query_server_time_zone_rules_differ.md)
 - [queued_commits_exceed_memory_budget](bugs/queued_commits_exceed_memory_budget.md)
 - [A lock holder deadlocked with the DDL that waited for it](bugs/queued_ddl_deadlocks_with_lock_holder.md)
+- [A queued preload failed reads that needed no request](bugs/queued_preload_fails_cached_read.md)
 - [queued_scans_bypass_outage_limit](bugs/queued_scans_bypass_outage_limit.md)
 - [A queued UPDATE took its snapshot late](bugs/queued_update_takes_late_snapshot.md)
 - [raised_error_fails_pipeline](bugs/raised_error_fails_pipeline.md)
@@ -800,6 +838,7 @@
 - [A new name at an old address made all DDL fail](bugs/renamed_compute_node.md)
 - [REPEATABLE READ skipped a deleted row](bugs/repeatable_read_misses_delete.md)
 - [repeated_query_runs_after_refused_set_role](bugs/repeated_query_runs_after_refused_set_role.md)
+- [repeated_report_needs_page_servers](bugs/repeated_report_needs_page_servers.md)
 - [A second backup into one bucket reported success and copied nothing](bugs/repeated_restore_is_stale.md)
 - [A repeated `restore --log-node` gave the log nodes two cluster ids](bugs/repeated_restore_splits_log.md)
 - [repeated_waiter_deletes_new_row](bugs/repeated_waiter_deletes_new_row.md)
@@ -835,6 +874,7 @@
 - [DDL in a restored copy was applied to a compute node of its source](bugs/restored_copy_alters_source.md)
 - [restored_copy_verified_against_source](bugs/restored_copy_verified_against_source.md)
 - [A restore of a pin of a0916a8 kept a partition whose detach was pending](bugs/restored_pin_keeps_detached_partition.md)
+- [A restored table went to another role, and lost its sequence options](bugs/restored_table_has_wrong_owner_and_sequence.md)
 - [A repeated cutover succeeds without later writes](bugs/resumed_cutover_misses_source_writes.md)
 - [resumed_deferred_update_crashes_node](bugs/resumed_deferred_update_crashes_node.md)
 - [A resumed node ran statements under its fenced session](bugs/resumed_node_is_fenced.md)
@@ -843,6 +883,7 @@
 - [reused_executor_keeps_constants](bugs/reused_executor_keeps_constants.md)
 - [A new collation of the primary key left a corrupt secondary index](bugs/reused_index_after_rekey.md)
 - [revoked_lock_blocks_holder_after_failover](bugs/revoked_lock_blocks_holder_after_failover.md)
+- [revoked_shard_outlasts_rollback](bugs/revoked_shard_outlasts_rollback.md)
 - [role_change_fails_slot_snapshot](bugs/role_change_fails_slot_snapshot.md)
 - [rollback_fails_in_queue](bugs/rollback_fails_in_queue.md)
 - [ROLLBACK TO kept the lock on another node's temporary table](bugs/rolled_back_drop_keeps_temporary_lock.md)
@@ -852,6 +893,7 @@
 - [rollup_merges_repeated_column](bugs/rollup_merges_repeated_column.md)
 - [rotation_invalidates_slot_snapshot](bugs/rotation_invalidates_slot_snapshot.md)
 - [The largest `timestamp(0)` could not be read](bugs/rounded_timestamp_is_unreadable.md)
+- [The conversion to row blocks delayed purges, and had no rate limit](bugs/row_block_conversion_delays_purges.md)
 - [row_lock_missing_from_monitoring](bugs/row_lock_missing_from_monitoring.md)
 - [row_lock_outlives_transaction](bugs/row_lock_outlives_transaction.md)
 - [row_queue_ignores_transaction_timeout](bugs/row_queue_ignores_transaction_timeout.md)
@@ -907,6 +949,7 @@
 - [slow_commit_fails_concurrent_build](bugs/slow_commit_fails_concurrent_build.md)
 - [slow_commit_gets_node_skipped](bugs/slow_commit_gets_node_skipped.md)
 - [`waterline log add` failed if the copy took over 30 s](bugs/slow_log_add_fails.md)
+- [slow_store_takes_all_backends](bugs/slow_store_takes_all_backends.md)
 - [Another node's snapshot identifier imported an unrelated snapshot](bugs/snapshot_of_other_node_is_imported.md)
 - [A sort by a long key failed instead of spilling](bugs/sort_fails_while_spilling.md)
 - [source_read_fires_event_triggers](bugs/source_read_fires_event_triggers.md)
@@ -967,11 +1010,13 @@
 - [Trino's `>=` misses NaN](bugs/trino_nan_comparison.md)
 - [TRUNCATE committed in a session that read the past](bugs/truncate_commits_under_read_lsn.md)
 - [try_lock_passes_remote_waiter](bugs/try_lock_passes_remote_waiter.md)
+- [turns_sustain_their_queue](bugs/turns_sustain_their_queue.md)
 - [Waiters for two locked rows take every backend](bugs/two_hot_rows_exhaust_backends.md)
 - [type_change_refuses_row_constructor](bugs/type_change_refuses_row_constructor.md)
 - [A failed wait for a type's lock crashed the node](bugs/type_lock_error_crashes_node.md)
 - [unclaimed_provisional_locks_become_permanent](bugs/unclaimed_provisional_locks_become_permanent.md)
 - [An uncommitted GRANT failed another node's CREATE INDEX, REINDEX, ANALYZE, COMMENT and CREATE STATISTICS](bugs/uncommitted_grant_fails_remote_ddl.md)
+- [uncommitted_watermark_refuses_intent](bugs/uncommitted_watermark_refuses_intent.md)
 - [An undone nextval left is_called set](bugs/undone_nextval_appears_called.md)
 - [unfetched_cursor_ends_session](bugs/unfetched_cursor_ends_session.md)
 - [An unfinished load escapes the purge](bugs/unfinished_load_escapes_purge.md)

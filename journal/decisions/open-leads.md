@@ -58,3 +58,16 @@ On c2728cfa, after one more fix, seed 771203 passed with the default timeouts an
 | A submission that names one large write in many increments makes the leader copy that row each time | From reading. No compute node sends one. Ascending write indexes in `summarize_commit` would exclude it |
 | `ALTER INDEX RENAME` leaves the old name in the storage descriptor | Seen while attaching a computed history. No effect on an answer is known |
 | A migration keeps a setting that the source has reset between `start` and `cutover` | Stated in the guide |
+
+## After 21c271a2
+
+The `review-of-*.md` entries of these mechanisms list further limits, and [the first run at full size](first-run-at-full-size.md) its own.
+
+| Lead | State |
+|---|---|
+| A GIN search keeps its own copy of the snapshot, so it may miss a commit as other open scans did after a function's `waterline.read_lsn` | Read, not run |
+| A page server that restarts in an outage of the store cannot read cached rows of a file with deletes, because preloaded deletes are only in memory | Read, not run. Delete files of 64 KiB to 4 MiB used to be on its disk |
+| A resumed load of a resident table needs space for a second copy, and starts again without it. A declared table that fails blocks the loads of larger ones | Read, not run |
+| A paced commit ignores cancellation and `statement_timeout` | Read, not run. Documented |
+| First runs of reports and the rows that deltas join are outside the query server's memory pool | A budget of 256 MiB peaked at 279, with 60 of executable |
+| The gateway's probe of a marked row's owner (ed03c7fc) | Only its author has read it |
