@@ -65,9 +65,8 @@ The `review-of-*.md` entries of these mechanisms list further limits, and [the f
 
 | Lead | State |
 |---|---|
-| A GIN search keeps its own copy of the snapshot, so it may miss a commit as other open scans did after a function's `waterline.read_lsn` | Read, not run |
 | A page server that restarts in an outage of the store cannot read cached rows of a file with deletes, because preloaded deletes are only in memory | Read, not run. Delete files of 64 KiB to 4 MiB used to be on its disk |
 | A resumed load of a resident table needs space for a second copy, and starts again without it. A declared table that fails blocks the loads of larger ones | Read, not run |
 | A paced commit ignores cancellation and `statement_timeout` | Read, not run. Documented |
 | First runs of reports and the rows that deltas join are outside the query server's memory pool | A budget of 256 MiB peaked at 279, with 60 of executable |
-| The gateway's probe of a marked row's owner (ed03c7fc) | Only its author has read it |
+| The gateway's probe of a marked row's owner also conflicts with a `KeyShare` holder, which an increment passes. Beside such a holder, an increment still waits 1 s for a mark without a lock | Read, not run. The probe only shortens a wait, so no result depends on it |

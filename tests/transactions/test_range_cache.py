@@ -385,6 +385,36 @@ def test_open_scan_continues_at_the_validated_position(table: Table, condition: 
         assert table.reader.execute("SELECT read_totals()").fetchall() == [([99, total],)]
 
 
+def test_open_gin_search_continues_at_the_validated_position(table: Table) -> None:
+    """The search reads its first 64 entries from the cache, and that of row 398 after the read of the past."""
+    table.writer.execute("""
+        CREATE TABLE posts (id int PRIMARY KEY, tags int[]);
+        CREATE INDEX ON posts USING gin (tags);
+        INSERT INTO posts SELECT id, '{1}' FROM items""")
+    table.writer.execute(f"""
+        CREATE FUNCTION read_past_total() RETURNS int LANGUAGE plpgsql
+        SET waterline.read_lsn = {table.cluster.get_current_lsn()}
+        AS $$ BEGIN RETURN (SELECT total FROM items WHERE id = 198); END $$;
+        CREATE FUNCTION count_posts() RETURNS int LANGUAGE plpgsql AS $$
+        DECLARE
+            post_cursor CURSOR FOR SELECT id FROM posts WHERE tags @> '{{1}}';
+            post record;
+            post_count int := 0;
+        BEGIN
+            OPEN post_cursor;
+            FETCH post_cursor INTO post;
+            PERFORM read_past_total();
+            WHILE post.id IS NOT NULL LOOP post_count := post_count + 1; FETCH post_cursor INTO post; END LOOP;
+            RETURN post_count;
+        END $$""")
+    table.wait_for_subscription(RANGE_QUERY)
+    for post_count in range(ROW_COUNT + 1, ROW_COUNT + 13):
+        table.reader.execute("SELECT count_posts()")
+        table.reader.execute("SELECT * FROM posts WHERE tags @> '{1}' LIMIT 1")
+        table.writer.execute("INSERT INTO posts VALUES (%s, '{1}')", [10_000 * post_count])
+        assert table.reader.execute("SELECT count_posts()").fetchall() == [(post_count,)]
+
+
 def test_delete_of_a_parent_cascades_to_a_child_outside_the_cached_range(table: Table) -> None:
     """The child's insert leaves the parent's row unchanged, so only the validation of the empty range finds it."""
     table.writer.execute("""

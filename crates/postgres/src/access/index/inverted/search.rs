@@ -11,12 +11,12 @@ use bytes::Bytes;
 use pgrx::pg_sys;
 use waterline_ipc::block_on;
 use waterline_transaction::{Scan, ScanOptions, Snapshot};
-use waterline_types::{KeyRange, TableId};
+use waterline_types::{KeyRange, Lsn, TableId};
 
 use super::postings::{Entry, Postings};
 use super::query::{Presence, Query, Term};
 use crate::pg::ffi;
-use crate::transaction;
+use crate::transaction::{self, snapshot::get_last_validated_lsn};
 
 /// The batches of required terms grow from window to window, so that a LIMIT wastes little.
 const MIN_BATCH_ENTRIES: usize = 64;
@@ -59,6 +59,8 @@ pub struct Search {
     query: Rc<Query>,
     index: TableId,
     snapshot: Snapshot,
+    /// The value of `get_last_validated_lsn` when `snapshot` was resolved.
+    initial_validated_lsn: Lsn,
     /// For each term of the query.
     postings: Vec<Postings>,
     /// The start of the next window.
@@ -78,6 +80,7 @@ impl Search {
             query,
             index,
             snapshot,
+            initial_validated_lsn: get_last_validated_lsn(),
             position: Bytes::new(),
             required_terms: Vec::new(),
             batch_size: MIN_BATCH_ENTRIES,
@@ -193,6 +196,10 @@ impl Search {
             pg_sys::get_hash_memory_limit().saturating_mul(PARTIAL_MATCH_MEMORY_FACTOR) / partial_count.max(1);
         for reads in reads.chunks(MAX_SCANS_PER_REQUEST) {
             pgrx::check_for_interrupts!();
+            // A speculation took `snapshot` and has been validated since. The buffered postings are the same at that position.
+            if get_last_validated_lsn() != self.initial_validated_lsn {
+                self.snapshot.lsn = self.snapshot.lsn.max(get_last_validated_lsn());
+            }
             let mut scans = OpenScans(Vec::new());
             for &(term, count) in reads {
                 let range = self.postings[term].get_unread_range(&terms[term]);
