@@ -87,7 +87,7 @@ impl ColumnStore {
         self.reader.get_disk_cache().map_or(0, |cache| cache.get_used_bytes())
     }
 
-    /// Removes from the disk cache the files that the newest manifest does not name. Blocks on the disk.
+    /// Removes from the disk cache the replaced files and those of dropped tables. Blocks on the disk.
     pub fn sweep_disk_cache(&self) {
         self.reader.get_disk_cache().inspect(|cache| cache.sweep_files(&self.manifests.get_cached_latest()));
     }

@@ -48,8 +48,9 @@ impl KeyPrefetcher {
     async fn prefetch_tables(&self, view: &View, horizon: Lsn, fold_start_lsn: Lsn) -> bool {
         let manifest = view.get_manifest();
         self.measured_bytes.lock().retain(|table, _| manifest.tables.contains_key(table));
-        let mut candidates: Vec<_> =
-            manifest.tables.keys().map(|&table| (table, view.describe_greatest_keys(table))).collect();
+        // The keys of a dropped table must not return to the disk cache after a purge.
+        let live_tables = manifest.tables.keys().filter(|table| manifest.control.tables.contains_key(table));
+        let mut candidates: Vec<_> = live_tables.map(|&table| (table, view.describe_greatest_keys(table))).collect();
         candidates.sort_by_key(|(_, keys)| Reverse(keys.insert_lsn));
         let mut free_bytes = view.get_reader().get_index_cache_capacity() / 2;
         // An estimate must not exclude every large table from a small cache.

@@ -2,11 +2,13 @@
 
 import secrets
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
 
 from harness import Cluster, wait_until
+from harness.live_files import read_live_files
 from tiering.regressions.test_purge_skips_invalid_index import count_stored_values
 
 INDEX_QUERY = "SELECT indisvalid, indisready FROM pg_index WHERE indexrelid = 'by_passport'::regclass"
@@ -57,10 +59,15 @@ def test_purge_covers_an_unmaintained_index(start_cluster, repair: str) -> None:
     cluster.query("CREATE TABLE customers (id int PRIMARY KEY, passport_number text)")
     cluster.query("CREATE INDEX by_passport ON customers (passport_number)")
     sample = insert_customers(cluster)
+    rows = cluster.query("SELECT passport_number FROM customers")
     interrupt_index_drop(cluster)
     cluster.query("DELETE FROM customers; ALTER TABLE customers RENAME passport_number TO passport")
     cluster.run_command("purge", "customers")
     assert count_stored_values(cluster, sample) == 0
+    # The sample rarely has one of the few values that bound a page of the index. The cached files are sparse.
+    cached_files = read_live_files(cluster.directory, Path.read_bytes, "pageserver-*/column-cache/*")
+    cached_bytes = b"".join(cached_files.values()).replace(b"\0", b"")
+    assert [value for (value,) in rows if value[4:-4].encode() in cached_bytes] == []
 
     for sql in ("INSERT INTO customers VALUES (1, 'a')", "VACUUM ANALYZE", "SELECT pg_indexes_size('customers')"):
         cluster.query(sql)

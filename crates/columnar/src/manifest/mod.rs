@@ -131,7 +131,7 @@ impl Manifest {
     }
 }
 
-fn iter_table_files(files: &TableFiles) -> impl Iterator<Item = &FileInfo> {
+pub(crate) fn iter_table_files(files: &TableFiles) -> impl Iterator<Item = &FileInfo> {
     let row_files = files.get_data_files().values().chain(files.get_history_files().values());
     row_files.map(|file| &file.info).chain(files.get_delete_files().values().map(|file| &file.info))
 }

@@ -18,7 +18,7 @@ use rustix::io::{ReadWriteFlags, preadv2};
 use waterline_types::TableId;
 
 use crate::FileId;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, iter_table_files};
 
 pub(super) const FILE_SYSTEM_BLOCK_BYTES: u64 = 4096;
 /// An eviction frees this share of the capacity, so that evictions are rare.
@@ -215,9 +215,13 @@ impl DiskCache {
         self.remove_files(|(_, content)| content == Content::Pages);
     }
 
-    /// Removes the files that `newest_manifest` does not name, and with them the deleted rows that they may hold.
+    /// Removes the files that no table in the catalog of `newest_manifest` has, and with them the deleted rows that they may hold.
     pub fn sweep_files(&self, newest_manifest: &Manifest) {
-        let live_ids: HashSet<FileId> = newest_manifest.iter_files().map(|file| file.name.id).collect();
+        // A manifest also names the files of the tables that its fold has dropped.
+        let live_tables =
+            newest_manifest.tables.iter().filter(|(id, _)| newest_manifest.control.tables.contains_key(id));
+        let live_ids: HashSet<FileId> =
+            live_tables.flat_map(|(_, files)| iter_table_files(files)).map(|file| file.name.id).collect();
         self.remove_files(|(id, _)| !live_ids.contains(&id));
         let max_table_bytes = self.capacity_bytes.saturating_mul(MAX_TABLE_TO_CAPACITY_RATIO);
         let oversized_tables =
