@@ -85,6 +85,7 @@
 - [The daily peak on nine servers](decisions/nine-servers.md)
 - [LISTEN and NOTIFY across compute nodes](decisions/notifications.md)
 - [Offloading what BI tools send](decisions/offloading-bi-queries.md)
+- [One machine after lock-free commits and the range cache](decisions/one-machine-after-lock-free-commits.md)
 - [Online index builds](decisions/online-index-builds.md)
 - [Leads that have no test](decisions/open-leads.md)
 - [Sequences that ascend across the cluster](decisions/ordered-sequences.md)
@@ -476,6 +477,7 @@
 - [generic_plan_omits_indirect_errors](bugs/generic_plan_omits_indirect_errors.md)
 - [generic_plan_skips_stable_call](bugs/generic_plan_skips_stable_call.md)
 - [pg_stat_statements stored the literals of a cached statement](bugs/generic_plan_stores_literals.md)
+- [gin_search_reads_at_speculative_position](bugs/gin_search_reads_at_speculative_position.md)
 - [Grouping sets merged equivalent keys](bugs/grouping_sets_merge_equivalent_keys.md)
 - [Grouping and sort keys were dropped above a join with a grouped subquery](bugs/groups_after_join_with_aggregate.md)
 - [A hand-over failed the advisory locks of a session that had lost none](bugs/hand_over_breaks_advisory_session.md)
@@ -772,6 +774,7 @@
 - [A purge evicted a resident table](bugs/purge_evicts_resident_table.md)
 - [`waterline purge` failed beside bulk inserts](bugs/purge_fails_beside_bulk_inserts.md)
 - [purge_hangs_after_secret_rotation](bugs/purge_hangs_after_secret_rotation.md)
+- [purge_keeps_cached_index_keys](bugs/purge_keeps_cached_index_keys.md)
 - [A purge left dropped indexes and replaced tables on page servers](bugs/purge_keeps_old_storage.md)
 - [purge_keeps_old_values](bugs/purge_keeps_old_values.md)
 - [`purge` kept the entries of an index that writers no longer maintain](bugs/purge_keeps_unmaintained_index.md)
